@@ -12,7 +12,7 @@ A leader whose election rests on copies says so in its first entry. From that en
 leader asks (`Restores`). One copy beside sound replicas marks nothing. No rule of elections or trust changed.
 
 **Cost.** After a restore nothing is served until every shard has a leader. A node syncs up to three times more every 10 s. A replica's state, a term's first entry and a
-checkpoint have a new field. A cluster that is moved by copying counts as restored unless a file `moved` says otherwise: its folders are the same, byte for byte, whether or not the originals ran on.
+checkpoint have a new field. A cluster that is moved by copying counts as restored unless [the operator](moved-file-in-a-backup.md) says otherwise: its folders are the same, byte for byte, whether or not the originals ran on.
 
 **What cannot be noticed.** Take two runs. In one, all nodes lose power and start a day later. In the other their blocks are copied at that moment, they run on, and the blocks are put back for the same
 start. Every byte, inode and clock is then the same. So is a folder that was renamed and later renamed back, or one from before anchors. Until a client comes, a node must act alike in

@@ -10,7 +10,7 @@ c.stop()
 for n in range(c.size):  # The originals are set aside, and the nodes run on in copies.
     sh('mv', c.data(n), f'snapshot{n}')
     sh('cp', '-a', '--sparse=always', f'snapshot{n}', c.data(n))
-    sh('touch', f'{c.data(n)}/moved')
+    sh(BRAID, 'node', 'accept-move', c.data(n))
 c.up()
 c.put('orders', keys('lost', 20))
 c.stop()

@@ -4,10 +4,11 @@ import braid.host.Disk;
 import braid.host.Host;
 import braid.host.NumbersFile;
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.replication.Replicas;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,19 +19,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The empty file is replaced as the logs grow, since a restore may leave alone the files that are as in the backup.
  */
-final class Anchor {
+public final class Anchor {
+    public static final String FILE = "anchor";
+
     private static final Logger LOG = LoggerFactory.getLogger(Anchor.class);
 
     /** The empty file's number, and its identity. */
-    private static final NumbersFile RECORD = new NumbersFile("anchor", 4);
+    private static final NumbersFile RECORD = new NumbersFile(FILE, 4);
 
     private static final String PREFIX = "anchor.";
 
     /** The file by which an operator says that the disk has gone back in a way that leaves no trace. */
     private static final String RESTORED = "restored";
-
-    /** The file by which an operator says that the node has not run since this copy was made. */
-    private static final String MOVED = "moved";
 
     private static final long RENEWAL_MICROS = 10_000_000;
 
@@ -46,13 +46,29 @@ final class Anchor {
         this.disk = host.disk();
         long[] record = RECORD.read(disk);
         this.number = record == null ? 0 : record[0];
-        this.isCopy = exists(RESTORED) || (record != null && !holds(record) && !isSaidToHaveMoved());
+        this.isCopy = isSaidToBeRestored(disk) || (record != null && !holds(record));
     }
 
     /** Has the next look at a folder take it for a restored one. Blocks. */
     static void markRestored(Disk disk) throws IOException {
         disk.create(RESTORED).close();
         disk.syncFolder();
+    }
+
+    /**
+     * Makes a copy count as the folder that its node left. Unlike a file that said so, this does not pass to a copy of the
+     * copy. Blocks.
+     */
+    public static void acceptMove(Disk disk) throws IOException {
+        if (isSaidToBeRestored(disk)) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The folder has the file '" + RESTORED + "', so it counts as a backup wherever it is.");
+        }
+        long[] record = RECORD.read(disk);
+        if (!replace(disk, record == null ? 1 : record[0] + 1, true)) {
+            throw new BraidException(ErrorCode.DISK_FULL, "The folder's disk is full. Free some room.");
+        }
     }
 
     /** Tells replicas that have just been opened what was found. The signs of a copy stay until they have saved that. */
@@ -81,9 +97,23 @@ final class Anchor {
                 host.loop()::fail);
     }
 
-    /** A crash at any point leaves a record that fits its file. Returns false if there was no room. Blocks. */
+    /** Returns false if there was no room. Blocks. */
     private boolean renew(boolean isFirst) throws IOException {
-        String next = PREFIX + (number + 1);
+        if (!replace(disk, number + 1, isFirst)) {
+            return false;
+        }
+        number++;
+        // One that is made while the node runs is meant for its next start.
+        if (isFirst && isSaidToBeRestored(disk)) {
+            disk.delete(RESTORED);
+            disk.syncFolder();
+        }
+        return true;
+    }
+
+    /** A crash at any point leaves a record that fits its file. Returns false if there was no room. */
+    private static boolean replace(Disk disk, long number, boolean isFirst) throws IOException {
+        String next = PREFIX + number;
         disk.delete(next);
         try (Disk.File file = disk.create(next)) {
             file.sync();
@@ -92,20 +122,12 @@ final class Anchor {
         }
         disk.syncFolder();
         Disk.Identity identity = disk.identityOf(next);
-        if (!RECORD.write(disk, isFirst, number + 1, identity.number(), identity.born(), identity.changed())) {
+        if (!RECORD.write(disk, isFirst, number, identity.number(), identity.born(), identity.changed())) {
             return false;
         }
-        number++;
         for (String name : disk.list(PREFIX)) {
             if (!name.equals(next)) {
                 disk.delete(name);
-            }
-        }
-        // One that is made while the node runs is meant for its next start.
-        for (String word : isFirst ? List.of(RESTORED, MOVED) : List.<String>of()) {
-            if (exists(word)) {
-                disk.delete(word);
-                disk.syncFolder();
             }
         }
         return true;
@@ -113,19 +135,13 @@ final class Anchor {
 
     private boolean holds(long[] record) throws IOException {
         try {
-            return disk.identityOf(PREFIX + record[0])
-                    .isSameFileAs(new Disk.Identity(record[1], record[2], record[3], 0));
+            return disk.identityOf(PREFIX + record[0]).isSameFileAs(new Disk.Identity(record[1], record[2], record[3]));
         } catch (NoSuchFileException leftOut) {
             return false;
         }
     }
 
-    /** A file that came with the copy was meant for the folder that was copied. */
-    private boolean isSaidToHaveMoved() throws IOException {
-        return exists(MOVED) && !disk.identityOf(MOVED).isOlderThanItself();
-    }
-
-    private boolean exists(String name) throws IOException {
-        return disk.list(name).contains(name);
+    private static boolean isSaidToBeRestored(Disk disk) throws IOException {
+        return disk.list(RESTORED).contains(RESTORED);
     }
 }

@@ -43,14 +43,8 @@ public interface Disk {
      * @param number the file system's, which it may give out again
      * @param born when the file was made, or 0 if that is not known
      * @param changed when its content, owner or rights last changed
-     * @param modified when its content last changed, which a copy may have taken over from its original
      */
-    record Identity(long number, long born, long changed, long modified) {
-        /** Returns whether the file was copied here with its times. */
-        public boolean isOlderThanItself() {
-            return modified < (born != 0 ? born : changed);
-        }
-
+    record Identity(long number, long born, long changed) {
         /** Is false, too, for a file that has been changed and whose birth is not known. */
         public boolean isSameFileAs(Identity other) {
             return number == other.number && (changed == other.changed || (born != 0 && born == other.born));

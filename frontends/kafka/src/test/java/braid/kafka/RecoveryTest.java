@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.model.BraidException;
 import braid.protocol.Numbering;
+import braid.server.MovedFolder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +161,7 @@ class RecoveryTest {
         assertThat(TestCluster.take(consumer, 20)).hasSize(20);
         List.of(0, 1, 2).forEach(cluster.nodes::kill);
         cluster.nodes.restoreDisk(0);
-        Files.createFile(cluster.nodes.dataDir(0).resolve("moved")); // It stands for a node that lagged, not a backup.
+        MovedFolder.accept(cluster.nodes.dataDir(0)); // It stands for a node that lagged, not a backup.
         cluster.nodes.wipeDisk(1);
         cluster.nodes.wipeDisk(2);
         List.of(0, 1, 2).forEach(cluster.nodes::start);

@@ -76,13 +76,11 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public Identity identityOf(String name) throws IOException {
-        Map<String, Object> file =
-                Files.readAttributes(folder.resolve(name), "unix:ino,creationTime,ctime,lastModifiedTime");
+        Map<String, Object> file = Files.readAttributes(folder.resolve(name), "unix:ino,creationTime,ctime");
         return new Identity(
                 (Long) requireNonNull(file.get("ino")),
                 knowsBirths() ? nanosOf(file, "creationTime") : 0,
-                nanosOf(file, "ctime"),
-                nanosOf(file, "lastModifiedTime"));
+                nanosOf(file, "ctime"));
     }
 
     @Override

@@ -8,6 +8,7 @@ import braid.json.SeekView;
 import braid.json.Starts;
 import braid.model.View;
 import braid.model.Words;
+import braid.protocol.AdminProtocol.GroupDoubt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -181,6 +182,10 @@ final class GroupCommand {
             },
             footer = "  braid group accept-new --force")
     static final class AcceptNew extends ClientCommand {
+        private static final String EXCEPTION =
+                "The exception is a Kafka group whose join was refused before the acceptance. It goes on counting as lost,"
+                        + " so drop it if it is new.";
+
         record Accepted(boolean applied, List<Integer> shards) {}
 
         @Option(names = "--force", description = "Do it.")
@@ -189,17 +194,16 @@ final class GroupCommand {
         @Override
         void run(BraidClient client) {
             Admin admin = client.admin();
-            List<Integer> shards = client.await(force ? admin.acceptNewGroups() : admin.previewAcceptNewGroups())
-                    .shards();
+            GroupDoubt doubt = client.await(force ? admin.acceptNewGroups() : admin.previewAcceptNewGroups());
+            List<Integer> shards = doubt.shards();
             String verdict = force
                     ? "Groups that are not known now count as new."
                     : "Nothing has changed. Add --force once 'braid group list' has all of yours.";
-            output().print(
-                            new Accepted(force, shards),
-                            shards.isEmpty()
-                                    ? "No group is in doubt."
-                                    : "A restore or a recovery may have lost groups of %s.\n%s"
-                                            .formatted(Words.shards(shards), verdict));
+            String state = shards.isEmpty()
+                    ? "No group is in doubt."
+                    : "A restore or a recovery may have lost groups of %s.\n%s"
+                            .formatted(Words.shards(shards), verdict);
+            output().print(new Accepted(force, shards), doubt.checksum() == 0 ? state : state + "\n" + EXCEPTION);
         }
     }
 

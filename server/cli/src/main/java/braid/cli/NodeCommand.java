@@ -1,13 +1,16 @@
 package braid.cli;
 
 import braid.server.Configuration;
+import braid.server.MovedFolder;
 import braid.server.Server;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
@@ -15,6 +18,7 @@ import picocli.CommandLine.Option;
         footer = "  braid node run --config /etc/braid/braid.conf",
         subcommands = {
             NodeCommand.Run.class,
+            NodeCommand.AcceptMove.class,
             RetireCommand.SafeToStop.class,
             RetireCommand.Drain.class,
             RetireCommand.Remove.class,
@@ -47,6 +51,28 @@ final class NodeCommand {
             Server.start(Configuration.gather(file, terminal().environment(), settings))
                     .awaitFailure();
             return Braid.FAILED;
+        }
+    }
+
+    @Command(
+            name = "accept-move",
+            description = {
+                "Before a node starts from a copy of its data folder, say that the copy is no backup.",
+                "Do so only if no node of the cluster has run since the copy. Clients would not be told what they lost."
+            },
+            footer = "  braid node accept-move /var/lib/braid")
+    static final class AcceptMove extends BraidCommand {
+        record Accepted(String folder) {}
+
+        @Parameters(paramLabel = "FOLDER", description = "The new data folder.")
+        @SuppressWarnings("NullAway.Init") // Picocli sets it.
+        Path folder;
+
+        @Override
+        public Integer call() throws IOException {
+            MovedFolder.accept(folder);
+            output().print(new Accepted(folder.toString()), "A start from " + folder + " will not count as a restore.");
+            return 0;
         }
     }
 }

@@ -79,7 +79,8 @@ class GroupCommandTest {
             shell.run("cluster", "recover", "--restored", "--force").succeeded();
 
             assertThat(shell.run("group", "accept-new").succeeded()).contains("may have lost groups", "--force");
-            assertThat(shell.run("group", "accept-new", "--force").succeeded()).contains("now count as new");
+            assertThat(shell.run("group", "accept-new", "--force").succeeded())
+                    .contains("now count as new", "drop it if it is new");
             assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
         }
     }

@@ -78,7 +78,6 @@ public final class SimDisk implements Disk {
             }
             SimFile file = new SimFile();
             file.birth = ++births;
-            file.firstBirth = file.birth;
             changeFolder(folder -> folder.put(name, file));
         }
         return open(name);
@@ -92,7 +91,7 @@ public final class SimDisk implements Disk {
     @Override
     public Identity identityOf(String name) throws IOException {
         SimFile file = existing(name);
-        return new Identity(0, file.birth, file.birth, file.firstBirth);
+        return new Identity(0, file.birth, file.birth);
     }
 
     @Override

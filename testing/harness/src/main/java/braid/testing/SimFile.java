@@ -21,9 +21,6 @@ final class SimFile {
     /** How many files its disk had made before it. */
     long birth;
 
-    /** That of the original, if this is a copy. */
-    long firstBirth;
-
     /** Shared with {@link #syncedPages} and with copies, so a page is replaced rather than changed. */
     private final List<byte[]> pages = new ArrayList<>();
 
@@ -151,7 +148,6 @@ final class SimFile {
         copy.pages.addAll(pages);
         copy.size = size;
         copy.birth = birth;
-        copy.firstBirth = firstBirth;
         copy.sync();
         return copy;
     }

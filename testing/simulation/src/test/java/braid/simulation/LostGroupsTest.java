@@ -22,6 +22,7 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.World;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +122,19 @@ final class LostGroupsTest extends Story {
         world.await(client.admin().acceptNewGroups());
 
         assertThat(kafkaStartOf(inLostShard)).isZero();
+    }
+
+    @Test
+    void aNewKafkaGroupThatHasBeenToldCountsAsNewOnceItIsDropped() {
+        loseAllOfShardOne();
+        put(0, "older");
+        assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+        world.await(client.admin().acceptNewGroups());
+        world.await(client.groups().drop(inLostShard));
+
+        assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.NONE);
+        assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
     }
 
     @Test
@@ -275,6 +289,11 @@ final class LostGroupsTest extends Story {
     }
 
     private Errors kafkaJoin(String group) {
+        return kafkaJoin(cluster, group);
+    }
+
+    static Errors kafkaJoin(SimCluster cluster, String group) {
+        World world = cluster.world;
         var kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         var find = new FindCoordinatorRequestData().setKey(group);
         int coordinator = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 2, FindCoordinatorResponseData.class))
@@ -292,6 +311,11 @@ final class LostGroupsTest extends Story {
     }
 
     private long kafkaStartOf(String group) {
+        return kafkaStartOf(cluster, group);
+    }
+
+    static long kafkaStartOf(SimCluster cluster, String group) {
+        World world = cluster.world;
         var topic = new OffsetFetchRequestTopic().setName("changes").setPartitionIndexes(List.of(0));
         var request = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(topic));
         var kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));

@@ -19,6 +19,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.shard.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -230,12 +231,16 @@ final class RestoreTest extends Story {
     }
 
     @Test
-    void aClusterThatIsSaidToHaveMovedTellsNobodyButItsNextRestoreDoes() {
+    void aClusterThatIsSaidToHaveMovedTellsNobodyButItsNextRestoreDoes() throws IOException {
         start(3, 2, 20, 1);
         put(10);
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(node -> node.host.disk().copyIn(node.host.disk().copy()));
-        startWithFile("moved");
+        for (SimNode node : cluster.nodes) {
+            Anchor.acceptMove(node.host.disk());
+            node.restart();
+        }
+        awaitHealth();
         assertThat(put(10)).isEqualTo(20);
         assertThat(recoveries()).isEmpty();
 
@@ -248,6 +253,8 @@ final class RestoreTest extends Story {
         start(3, 2, 20, 1);
         put(10);
         for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            Anchor.acceptMove(node.host.disk());
             node.host.disk().create("moved").close();
             node.host.disk().syncFolder();
         }

@@ -1,0 +1,63 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.Describe;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The copies are made without their files' times. */
+final class MovedFolderTest {
+    private final Shell shell = new Shell("");
+
+    @Test
+    void aMoveIsNoRestoreButABackupFromTheSameStopIs(@TempDir Path folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            Path data = cluster.dataDir(0);
+            shell.run("node", "accept-move", data).failedWith(ErrorCode.FOLDER_IN_USE);
+            cluster.kill(0);
+            cluster.copyDisk(0);
+            cluster.restoreDisk(0);
+
+            shell.run("node", "accept-move", data).succeeded();
+            Files.createFile(data.resolve("moved"));
+            cluster.copyDisk(0);
+            assertThat(restoresAfterAStart(cluster)).isZero();
+
+            cluster.restoreDisk(0);
+            assertThat(restoresAfterAStart(cluster)).isOne();
+
+            Files.createFile(data.resolve("restored"));
+            shell.run("node", "accept-move", data).failedWith(ErrorCode.CONFLICT, "restored");
+            assertThat(restoresAfterAStart(cluster)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void anotherFolderIsRefusedAndLeftAlone(@TempDir Path folder) {
+        shell.run("node", "accept-move", folder).failedWith(ErrorCode.NOT_FOUND, "data folder");
+        shell.run("node", "accept-move", folder.resolve("missing")).failedWith(ErrorCode.NOT_FOUND, "data folder");
+
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    /** The write waits for the record of a restore. Leaves the node stopped. */
+    private static int restoresAfterAStart(LocalCluster cluster) {
+        cluster.start(0);
+        try (BraidClient client = BraidClient.connect(cluster.servers())) {
+            client.await(client.admin().awaitReady());
+            client.await(client.writer().put("orders", "key", "value"));
+            return client.await(client.call(new Describe("orders"))).recoveries();
+        } finally {
+            cluster.kill(0);
+        }
+    }
+}
