@@ -1,6 +1,6 @@
 # After the clocks were corrected too far, a start by time skipped rightly dated changes
 
-**Found by** a tester. **Partly open.**
+**Found by** a tester.
 
 **How it showed.** All clocks were a day ahead, then an hour behind, then right. A start just before twenty earlier changes gave none of them. After any episode, lag was a day
 too old, and a start a minute from now gave all since the episode.
@@ -12,7 +12,9 @@ So all that it passes over is dated before the start, or in the future. Lag, the
 
 **Cost.** A shift asks each shard for its first such change. If the clocks were corrected too far, or were ahead for longer than they were ahead by, starts give too much until they pass the time that they had shown.
 
-**Left.** A start in the future gives too much. Take clocks that are right, a day ahead and right again, and clocks that are a day behind, right and behind again. Nodes see the same in both.
-A start a minute after what they now show must give nothing in the first. In the second it is almost a day ago, and must give all since. Braid gives all, since that skips nothing.
+**A start in the future** still gave too much, and no answer to it is surely right. Take clocks that are right, a day ahead and right again, and clocks that are a day behind, right and behind again. Nodes see the same in both.
+A start a minute after what they now show must give nothing in the first. In the second it is almost a day ago, and must give all since. So it is now refused with `CONFLICT`, and the
+message has all three times. One witness is believed: a reader whose own clock has passed the time that the nodes' went back from gets all since, as before.
+That costs an HTTP reader, or one on a node's machine, its start by a time that the clocks have lost, for as long as they are behind.
 
-**Test.** `WrongClocksTest.clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated` and `lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince`. What is left is in `KnownIssuesTest`.
+**Test.** `WrongClocksTest.clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated` and `lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince`. `aStartInTheFutureIsRefusedIfTheClocksHaveShownItsTime`.

@@ -133,6 +133,10 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(() -> nodes.callAside(address, request));
     }
 
+    Loop loop() {
+        return nodes.loop;
+    }
+
     /** Returns when a call that begins now times out, by the loop's clock. */
     long deadlineMicros() {
         return nodes.loop.nowMicros() + nodes.timeoutMicros;

@@ -175,6 +175,7 @@ public final class Groups {
     private CompletableFuture<Located> locate(String group, Start start, Described described) {
         return start.locateForGroup(
                 described,
+                client.loop(),
                 edge -> client.call(new Locate(described.feed().id(), List.of(), edge)),
                 () -> client.call(new GetGroupTicket(group)));
     }

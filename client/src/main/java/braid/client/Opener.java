@@ -80,12 +80,13 @@ final class Opener {
 
     /** Returns the stamp at which these streams start, or with none named, all. */
     CompletableFuture<Located> locateStart(Described described, List<Integer> streams) {
-        return options.start.locate(described, edge -> locate(described.feed(), streams, edge));
+        return options.start.locate(described, switchboard.nodes.loop, edge -> locate(described.feed(), streams, edge));
     }
 
     CompletableFuture<Located> locateGroup(Described described, String group) {
         return options.start.locateForGroup(
                 described,
+                switchboard.nodes.loop,
                 edge -> locate(described.feed(), List.of(), edge),
                 () -> switchboard.nodes.call(new GetGroupTicket(group), options.via));
     }

@@ -96,7 +96,7 @@ final class SeekPlanner {
                 Located origin = new Located(first.position().completeStamp(), first.recoveries());
                 return completedFuture(request(feed, everyStream ? origin : null, moved));
             }
-            return to.locate(described, edge -> client.call(new Locate(feed.id(), List.of(), edge)))
+            return to.locate(described, client.loop(), edge -> client.call(new Locate(feed.id(), List.of(), edge)))
                     .thenApply(at -> stream == null
                             ? request(feed, at, List.of())
                             : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0))));
@@ -174,7 +174,7 @@ final class SeekPlanner {
         }
         CompletableFuture<Offset> found = start.isEdge()
                 ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
-                : client.call(FindOffset.after(feed.id(), partition, start.position(described)));
+                : client.call(FindOffset.after(feed.id(), partition, start.position(described, client.loop())));
         return found.thenApply(point -> {
             if (point.stranded() > 0) {
                 throw new BraidException(

@@ -2,6 +2,7 @@ package braid.client;
 
 import static braid.protocol.Arguments.require;
 
+import braid.host.Loop;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Position;
@@ -50,7 +51,10 @@ public final class Start {
         return new Start(List.of(), Edge.LATEST, NO_STAMP);
     }
 
-    /** Starts with the changes saved at this time or later, by the nodes' clocks. */
+    /**
+     * Starts with the changes saved at this time or later, by the nodes' clocks. A time in the future is a {@code CONFLICT} if
+     * they have shown it before they were set back.
+     */
     public static Start at(Instant time) {
         Instant clamped = time.isBefore(Instant.EPOCH) ? Instant.EPOCH : time.isAfter(LAST_TIME) ? LAST_TIME : time;
         return new Start(List.of(), null, Stamps.ofMillis(clamped.toEpochMilli()), true);
@@ -92,12 +96,14 @@ public final class Start {
     }
 
     /** Returns the position of a start by time. */
-    Position position(Described described) {
-        return Position.passed(stampIn(described));
+    Position position(Described described, Loop clock) {
+        return Position.passed(stampIn(described, clock));
     }
 
-    private long stampIn(Described described) {
-        return isTime ? Math.max(Stamps.NONE, described.firstStampAt(Stamps.toMillis(stamp)) - 1) : stamp;
+    private long stampIn(Described described, Loop clock) {
+        return isTime
+                ? Math.max(Stamps.NONE, described.firstStampAt(Stamps.toMillis(stamp), clock.wallMicros() / 1000) - 1)
+                : stamp;
     }
 
     Start forAllStreams() {
@@ -106,14 +112,15 @@ public final class Start {
     }
 
     /** Returns the one stamp for the streams that have no cursor. */
-    CompletableFuture<Located> locate(Described described, Function<Edge, CompletableFuture<Located>> locator) {
+    CompletableFuture<Located> locate(
+            Described described, Loop clock, Function<Edge, CompletableFuture<Located>> locator) {
         if (edge != null) {
             return locator.apply(edge);
         }
         require(
                 stamp != NO_STAMP,
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
-        return CompletableFuture.completedFuture(new Located(stampIn(described), described.recoveries()));
+        return CompletableFuture.completedFuture(new Located(stampIn(described, clock), described.recoveries()));
     }
 
     /**
@@ -122,13 +129,14 @@ public final class Start {
      */
     CompletableFuture<Located> locateForGroup(
             Described described,
+            Loop clock,
             Function<Edge, CompletableFuture<Located>> locator,
             Supplier<CompletableFuture<GroupTicket>> tickets) {
         if (edge == null) {
-            return locate(described, locator);
+            return locate(described, clock, locator);
         }
         return tickets.get()
-                .thenCompose(ticket -> locate(described, locator)
+                .thenCompose(ticket -> locate(described, clock, locator)
                         .thenApply(now -> !ticket.mayBeOfALostGroup()
                                 ? now
                                 : new Located(

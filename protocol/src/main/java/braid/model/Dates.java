@@ -81,6 +81,29 @@ public record Dates(List<Shift> shifts) {
         return Stamps.ofMillis(Math.min(millis, Long.MAX_VALUE - lead) + lead);
     }
 
+    /**
+     * Refuses to start at a time that the clocks have shown, and that is in the future now. If they were ahead, no change
+     * since is due, and if they are behind, all are. Only a reader whose own clock has never gone back can tell.
+     */
+    public void requirePlaced(long millis, long nowMillis, long readerMillis) {
+        int index = 0;
+        while (index < shifts.size() && millis > fromMillis(index)) {
+            index++;
+        }
+        if (index < shifts.size()
+                && millis > nowMillis + SKEW_MILLIS
+                && fromMillis(index) > readerMillis + SKEW_MILLIS) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Cannot start at %s: the nodes' clocks went back from %s and now show %s, so that time may be past or"
+                                    + " to come. If they are behind, set them right. Otherwise start at latest, or wait for that time.")
+                            .formatted(
+                                    Instant.ofEpochMilli(millis),
+                                    Instant.ofEpochMilli(fromMillis(index)),
+                                    Instant.ofEpochMilli(nowMillis)));
+        }
+    }
+
     /** Returns the stamps up to {@code through} that are dated after a time. */
     public List<Span> datedAfter(long millis, long through) {
         return IntStream.rangeClosed(0, shifts.size())

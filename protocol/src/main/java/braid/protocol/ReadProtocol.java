@@ -51,8 +51,9 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(31)
     public record Described(Feed feed, int recoveries, int checksum, boolean atRest, Dates dates, long nowMillis)
             implements Message {
-        /** Returns the first stamp of a time. */
-        public long firstStampAt(long millis) {
+        /** Returns the first stamp of a time for a reader whose clock shows {@code readerMillis}, or refuses to guess. */
+        public long firstStampAt(long millis, long readerMillis) {
+            dates.requirePlaced(millis, nowMillis, readerMillis);
             return dates.firstStampAt(millis, nowMillis);
         }
     }

@@ -190,11 +190,19 @@ final class SimHttpReader implements SimHttp.Listener {
             reading.onUnsafe();
         } else if (code == ErrorCode.CURSOR_EXPIRED) {
             reading.onExpired(cluster.trimmableWrites(), cluster.prunedThrough(feed.id()));
+        } else if (code == ErrorCode.CONFLICT && from.contains(":")) {
+            check(wasShownBeforeAShift(Instant.parse(from)), "A start by time was refused", this, refusal);
         } else {
             boolean resizeWasLost = code == ErrorCode.NOT_FOUND
                     && cluster.history.loss() != null
                     && stream >= feed.layouts().get(0).streams();
             check(resizeWasLost, "A good reader was refused", this, refusal);
         }
+    }
+
+    private boolean wasShownBeforeAShift(Instant time) {
+        return cluster.datings().stream()
+                .anyMatch(dates -> dates.shifts().stream()
+                        .anyMatch(shift -> !dates.timeOf(shift.after()).isBefore(time)));
     }
 }

@@ -1,14 +1,19 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.Groups;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.model.Cursor;
 import braid.model.Dates;
+import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -134,6 +139,36 @@ class WrongClocksTest extends Story {
                     .hasSameSizeAs(writes);
         }
         assertDatedAhead(Duration.ZERO);
+    }
+
+    /** The clocks may as well be a day behind now, so neither all changes nor none is surely right. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aStartInTheFutureIsRefusedIfTheClocksHaveShownItsTime(int nodes) {
+        start(nodes, 2, 20, 1);
+        for (Duration offset : List.of(Duration.ofDays(1), Duration.ZERO)) {
+            setAllClocks(offset, false);
+            pass(3);
+            save(keyIn(0));
+        }
+        Start soon = Start.at(now().plusSeconds(60));
+        Groups groups = cluster.operator.groups();
+        List<Cursor> before = world.await(groups.checkpoints("known", "changes", Start.latest()));
+
+        assertThatThrownBy(() -> read(ReadOptions.feed("changes").from(soon).untilNow()))
+                .hasMessageContainingAll("clocks", "went back");
+        assertRefused(ErrorCode.CONFLICT, () -> world.await(groups.checkpoints("new", "changes", soon)));
+        assertRefused(ErrorCode.CONFLICT, () -> world.await(groups.seek("known", soon)));
+        assertRefused(
+                ErrorCode.CONFLICT,
+                () -> world.await(cluster.operator.joinAsync(
+                        GroupOptions.of("new", "changes").startingAt(soon))));
+        assertThat(world.await(groups.checkpoints("known", "changes", soon))).isEqualTo(before);
+        Start neverShown = Start.at(now().plus(Duration.ofDays(2)));
+        assertThat(read(ReadOptions.feed("changes").from(neverShown).untilNow()))
+                .isEmpty();
+        pass(60);
+        assertThat(read(ReadOptions.feed("changes").from(soon).untilNow())).isEmpty();
     }
 
     @Test
