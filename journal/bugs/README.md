@@ -183,6 +183,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [shift-hid-later-writes](shift-hid-later-writes.md) | After a shift of dates, given-up nodes deleted writes that they had taken since the recovery |
+| [shift-redated-read-changes](shift-redated-read-changes.md) | A shift of dates gave another time to changes that had been read |
 | [shift-redated-saved-changes](shift-redated-saved-changes.md) | A shift redated the changes of shards that were out of reach |
 | [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
