@@ -161,31 +161,34 @@ record StartOffsets(
     /** The end is asked for first, so that a record that comes meanwhile is not taken for an older one. */
     private CompletableFuture<Start> withoutACommit(int partition, Past past) {
         return caller.offset(feed, partition, Goal.LATEST, 0)
-                .thenCompose(end -> end.changes() == 0
-                        ? completedFuture(Start.ZERO)
-                        : firstSince(partition, past.since)
-                                .thenCompose(next -> withRecords(partition, past, end, next)))
+                .thenCompose(
+                        end -> end.changes() == 0 ? completedFuture(Start.ZERO) : sinceItsJoin(partition, past, end))
                 // Offset 0 gets the error. A group without any offset does not resume, and so never expires.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
                         ? completedFuture(committed.isEmpty() && !past.hasProgress ? Start.NONE : Start.ZERO)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Offset> firstSince(int partition, Moment since) {
-        return caller.offset(feed, partition, Goal.STAMP_TIME, since.millis())
-                .exceptionallyCompose(
-                        failure -> since.lastJoinMillis() > 0 && Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
-                                ? caller.offset(feed, partition, Goal.STAMP_TIME, since.lastJoinMillis())
-                                : CompletableFuture.failedFuture(failure));
+    /** If a record from after the first join has expired, then all that are kept came after it too. */
+    private CompletableFuture<Start> sinceItsJoin(int partition, Past past, Offset end) {
+        long lastJoin = past.since.lastJoinMillis();
+        return caller.offset(feed, partition, Goal.STAMP_TIME, past.since.millis())
+                .thenCompose(next -> withRecords(partition, past, end, next, false))
+                .exceptionallyCompose(failure -> lastJoin > 0 && Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                        ? caller.offset(feed, partition, Goal.STAMP_TIME, lastJoin)
+                                .thenCompose(next -> withRecords(partition, past, end, next, true))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Takes the first record since the group began. Older ones are given only to a group that shows that it resumes. */
-    private CompletableFuture<Start> withRecords(int partition, Past past, Offset end, Offset next) {
+    private CompletableFuture<Start> withRecords(
+            int partition, Past past, Offset end, Offset next, boolean allCameAfterFirstJoin) {
         boolean hasNews = next.changes() != Offset.NONE;
         long older = hasNews ? next.changes() : end.changes();
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
             boolean keepsOlder = first.changes() < older || first.stranded() > 0;
-            return keepsOlder && !resumes(past, hasNews) && !isUnsure(partition, past)
+            boolean isOwedAll = allCameAfterFirstJoin && first.stranded() == 0;
+            return keepsOlder && !isOwedAll && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
                     : new Start(Math.min(first.beginning(), Numbering.of(first).offsetAt(older)), !keepsOlder);
         });

@@ -304,7 +304,7 @@ final class KafkaStartsTest extends Story {
 
         join(TOPIC, ADDED);
 
-        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+        assertThat(starts(ADDED)).as("the oldest that is kept").containsExactly(1L, 1L);
     }
 
     /** Kafka's Java client names a topic that does not exist yet too. */
@@ -321,7 +321,7 @@ final class KafkaStartsTest extends Story {
 
         join(TOPIC, ADDED);
 
-        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+        assertThat(starts(ADDED)).as("the oldest that is kept").containsExactly(1L, 1L);
     }
 
     @Test
