@@ -100,6 +100,9 @@ final class Coordinator {
             return syncAfterWrite(sync, List.of());
         }
         Edits.checkReports(group, sync);
+        if (sync.purpose() != Purpose.LEAVE) {
+            register.requireRoomForStreams();
+        }
         sessions.onHeard(sync.member());
         reports.hear(group, sync);
         learnOfStreams(sync.streams(), group);

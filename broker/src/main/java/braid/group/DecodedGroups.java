@@ -31,7 +31,8 @@ final class DecodedGroups {
             return known.group;
         }
         GroupRecord group = Edits.existing(GroupRegister.decode(register), GroupRegister.nameOf(register));
-        Decoded fresh = new Decoded(register, group, GroupRoom.weightOf(register.value()));
+        Decoded fresh = new Decoded(
+                register, group, GroupRoom.weightOf(register.value()).all());
         leastRecentFirst.put(register.key(), fresh);
         weight += fresh.weight - (known == null ? 0 : known.weight);
         Iterator<Decoded> oldest = leastRecentFirst.values().iterator();

@@ -2,6 +2,7 @@ package braid.group;
 
 import braid.group.CoordinatorProtocol.Forward;
 import braid.link.Request;
+import braid.model.Feed;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.ShowGroup;
@@ -11,6 +12,7 @@ import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.wire.Message;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,11 @@ public final class GroupProbe {
     /** Marks the streams whose checkpoints lie in a lost history. Unlike the rest, it waits for shards without a leader. */
     public CompletableFuture<GroupStatus> markLost(GroupStatus measured) {
         return lostCheckpoints.mark(measured);
+    }
+
+    /** Returns the shards from which a stream has its changes now. */
+    public Set<Integer> shardsOf(Feed feed, int stream) {
+        return lagMeter.shardsOf(feed, stream);
     }
 
     public static boolean isMarkedLost(StreamStatus stream) {

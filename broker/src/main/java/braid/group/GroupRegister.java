@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.group.GroupRoom.Weight;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -44,6 +45,7 @@ final class GroupRegister {
     private final List<Queued> queue = new ArrayList<>();
     private @Nullable Register register;
     private @Nullable GroupRecord outline;
+    private @Nullable BraidException noRoomForStreams;
     private boolean writing;
     private boolean refused;
     private boolean closed;
@@ -118,6 +120,13 @@ final class GroupRegister {
         return refused;
     }
 
+    /** Throws if the group has found no room for its feed's new streams, without which no worker can go on. */
+    void requireRoomForStreams() {
+        if (noRoomForStreams != null) {
+            throw noRoomForStreams;
+        }
+    }
+
     CompletableFuture<Void> edit(Edit edit) {
         Queued queued = new Queued(edit, new CompletableFuture<>());
         queue.add(queued);
@@ -173,33 +182,46 @@ final class GroupRegister {
             return shard.update(List.of());
         }
         Bytes value = tidied == null ? null : Records.encode(GroupRecord.class, tidied);
-        long before = GroupRoom.weightOf(register == null ? null : register.value());
-        long after = GroupRoom.weightOf(value);
+        Weight before = GroupRoom.weightOf(register == null ? null : register.value());
+        Weight after = GroupRoom.weightOf(value);
         GroupRecord present = stored();
         boolean gainsStreams = present != null
                 && tidied != null
                 && tidied.seats().size() > present.seats().size();
         BraidException full = room.refusalOf(before, after, gainsStreams);
-        if (full != null
-                && before > 0
-                && draft != null
-                && tidied != null
-                && tidied.members().isEmpty()
-                && tidied.seats().size() > draft.seats().size()) {
-            // Only workers need the seats of a feed's new streams. Without any, the group can still be shown and
-            // dropped.
-            return save(
-                    draft,
-                    tidied.withSeats(tidied.seats().subList(0, draft.seats().size())));
+        CompletableFuture<Long> saved;
+        if (full == null) {
+            Runnable release = room.reserve(before, after);
+            saved = shard.update(List.of(new Put(key, revision(), value)))
+                    .whenComplete((stamp, error) -> release.run());
+        } else {
+            saved = shard.update(List.of()).thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
         }
-        if (full != null) {
-            CompletableFuture<Long> refusal = CompletableFuture.failedFuture(full);
-            return shard.update(List.of()).thenCompose(stillLeading -> refusal);
-        }
-        long growth = Math.max(0, after - before);
-        room.reserve(growth);
-        return shard.update(List.of(new Put(key, revision(), value)))
-                .whenComplete((stamp, error) -> room.reserve(-growth));
+        return saved.exceptionallyCompose(error -> {
+            if (!gainsStreams
+                    || draft == null
+                    || tidied == null
+                    || closed
+                    || !Futures.isRefusal(error, ErrorCode.TOO_LARGE)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            if (tidied.members().isEmpty()
+                    && tidied.seats().size() > draft.seats().size()) {
+                // Only workers need the seats of a feed's new streams. Without any, the group can still be shown and
+                // dropped.
+                return save(
+                        draft,
+                        tidied.withSeats(tidied.seats().subList(0, draft.seats().size())));
+            }
+            noRoomForStreams = new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "Group '%s' has no room for the new streams of '%s'. %s"
+                            .formatted(
+                                    key.substring(PREFIX.length()),
+                                    tidied.feed().name(),
+                                    Futures.cause(error).getMessage()));
+            return CompletableFuture.failedFuture(noRoomForStreams);
+        });
     }
 
     /** Only the edits that need room are refused for good. A running worker whose commit went with them tries again. */
@@ -221,6 +243,7 @@ final class GroupRegister {
 
     private void onOutcome(boolean failed, List<Runnable> answers) {
         refused = failed;
+        noRoomForStreams = failed ? noRoomForStreams : null;
         load();
         answers.forEach(Runnable::run);
         writing = !queue.isEmpty();

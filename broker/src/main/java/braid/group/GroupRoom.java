@@ -35,11 +35,24 @@ final class GroupRoom implements Shards.Observer {
     private static final int SEAT_BYTES = 72;
     private static final int GROUP_BYTES = 512;
 
+    /** What some groups weigh in all, and how much of that is of groups with seats, which a resize makes grow. */
+    record Weight(long all, long seated) {
+        static final Weight NONE = new Weight(0, 0);
+
+        Weight plus(Weight other) {
+            return new Weight(all + other.all, seated + other.seated);
+        }
+
+        Weight minus(Weight other) {
+            return new Weight(all - other.all, seated - other.seated);
+        }
+    }
+
     /** The weights of one replica's groups. */
     private static final class Tally {
         final Registers registers;
-        final Map<String, Long> byKey = new HashMap<>();
-        long total;
+        final Map<String, Weight> byKey = new HashMap<>();
+        Weight total = Weight.NONE;
 
         Tally(Shard shard) {
             registers = shard.registers();
@@ -47,16 +60,16 @@ final class GroupRoom implements Shards.Observer {
         }
 
         void set(Register register) {
-            long weight = weightOf(register.value());
-            Long old = weight == 0 ? byKey.remove(register.key()) : byKey.put(register.key(), weight);
-            total += weight - (old == null ? 0 : old);
+            Weight weight = weightOf(register.value());
+            Weight old = weight.all == 0 ? byKey.remove(register.key()) : byKey.put(register.key(), weight);
+            total = total.plus(weight).minus(old == null ? Weight.NONE : old);
         }
     }
 
     private final NodeContext context;
     private final Shards shards;
     private Map<Integer, Tally> byShard = Map.of();
-    private long reserved;
+    private Weight reserved = Weight.NONE;
 
     GroupRoom(NodeContext context, Shards shards) {
         this.context = context;
@@ -64,12 +77,13 @@ final class GroupRoom implements Shards.Observer {
     }
 
     /** Weighs an encoded group. Null stands for none. */
-    static long weightOf(@Nullable Bytes group) {
+    static Weight weightOf(@Nullable Bytes group) {
         if (group == null) {
-            return 0;
+            return Weight.NONE;
         }
         long seats = Records.decode(Unseated.class, group).seats().size();
-        return GROUP_BYTES + Math.max(group.length(), seats * SEAT_BYTES);
+        long all = GROUP_BYTES + Math.max(group.length(), seats * SEAT_BYTES);
+        return new Weight(all, seats == 0 ? 0 : all);
     }
 
     @Override
@@ -82,13 +96,13 @@ final class GroupRoom implements Shards.Observer {
 
     /** Returns why a group may not go from one weight to another, or null if it may. */
     @Nullable
-    BraidException refusalOf(long before, long after, boolean gainsStreams) {
-        if (before > 0 && after - before <= SLIGHT_BYTES) {
+    BraidException refusalOf(Weight before, Weight after, boolean gainsStreams) {
+        if (after.all == 0 || (before.all > 0 && after.all - before.all <= SLIGHT_BYTES)) {
             return null;
         }
         long heap = context.host().heapBytes();
-        int part = before == 0 ? PART_OF_HEAP : gainsStreams ? PART_OF_HEAP_FOR_STREAMS : PART_OF_HEAP_FOR_GROWTH;
-        if (after == 0 || used() + after - before <= heap / part) {
+        Weight then = used().plus(after).minus(before);
+        if (before.all == 0 ? then.all <= heap / PART_OF_HEAP : mayGrowTo(then, gainsStreams, after.seated > 0)) {
             return null;
         }
         return new BraidException(
@@ -97,20 +111,30 @@ final class GroupRoom implements Shards.Observer {
                         .formatted(context.self(), heap >> 20));
     }
 
-    /** Counts the growth of a write that is under way, or with a negative amount of one that has ended. */
-    void reserve(long weight) {
-        reserved += weight;
+    /** Counts a write that is under way, if it makes its group grow. Returns what to call when it has ended. */
+    Runnable reserve(Weight before, Weight after) {
+        Weight growth = after.all > before.all ? after.minus(before) : Weight.NONE;
+        reserved = reserved.plus(growth);
+        return () -> reserved = reserved.minus(growth);
     }
 
-    private long used() {
+    /** A Kafka group shrinks when its consumers leave. It must be able to grow back, whatever resizes have taken meanwhile. */
+    private boolean mayGrowTo(Weight total, boolean gainsStreams, boolean hasSeats) {
+        long heap = context.host().heapBytes();
+        if (gainsStreams) {
+            return total.all <= heap / PART_OF_HEAP_FOR_STREAMS;
+        }
+        return (hasSeats ? total.all : total.all - total.seated) <= heap / PART_OF_HEAP_FOR_GROWTH;
+    }
+
+    private Weight used() {
         Map<Integer, Tally> present = new HashMap<>();
         for (Shard shard : shards.all()) {
             Tally known = tallyOf(shard);
             present.put(shard.id(), known != null ? known : new Tally(shard));
         }
         byShard = present;
-        return reserved
-                + present.values().stream().mapToLong(tally -> tally.total).sum();
+        return present.values().stream().map(tally -> tally.total).reduce(reserved, Weight::plus);
     }
 
     /** A replica that is restored from a checkpoint, or made anew, has other registers. */

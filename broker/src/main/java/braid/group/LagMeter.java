@@ -12,6 +12,7 @@ import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.StreamShares;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -46,6 +48,9 @@ final class LagMeter {
 
     private static final int TABLES_A_STEP = 32_768;
 
+    /** A leader gets its part of these at once, and each may walk through all partitions of its shard that have changes. */
+    private static final int COUNTS_A_STEP = 512;
+
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
             long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
@@ -54,6 +59,7 @@ final class LagMeter {
     private final Function<Count, CompletableFuture<Counted>> counter;
     private final Map<Place, CompletableFuture<Long>> oldestAfter = new HashMap<>();
     private final Map<Place, CompletableFuture<Long>> oldestAfterBefore;
+    private @Nullable StreamShares shares;
 
     LagMeter(NodeContext context) {
         this(context, context.leaders()::call, null);
@@ -73,9 +79,10 @@ final class LagMeter {
     /** Takes the streams in steps, a turn of the loop apart, since each costs time and memory for each of its tables. */
     private CompletableFuture<List<StreamStatus>> measureFrom(List<StreamStatus> all, List<StreamStatus> done) {
         int end = done.size();
-        for (int tables = 0; end < all.size() && tables < TABLES_A_STEP; end++) {
+        for (int tables = 0, counts = 0; end < all.size() && tables < TABLES_A_STEP && counts < COUNTS_A_STEP; end++) {
             Feed feed = context.catalog().feed(all.get(end).feed());
             tables += feed == null ? 1 : feed.tables().size();
+            counts += feed == null ? 0 : shardsOf(feed, all.get(end).stream()).size();
         }
         return Futures.all(all.subList(done.size(), end).stream()
                         .map(this::measure)
@@ -115,23 +122,50 @@ final class LagMeter {
                     feed.behindHorizon(cursor.stream(), context.catalog().dates()));
         }
         List<Layout> layouts = feed.keptLayouts();
-        long earliestAt = cursor.lineage().earliestAt();
-        return lag(place, done.completeStamp(), through -> {
-            List<CompletableFuture<Long>> parts = new ArrayList<>();
-            for (int i = 0; i < layouts.size(); i++) {
-                Layout layout = layouts.get(i);
-                long end = Math.min(
-                        through, i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW);
-                Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
-                if (from.completeStamp() < end) {
-                    Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
-                    feed.partitionsOf(cursor.stream(), layout)
-                            .forEach((shard, set) -> parts.add(countOwn(
-                                    new CountMatching(shard, set, feed.prefixes(), from, earliestAt, stretch))));
-                }
+        List<CountMatching> ahead = new ArrayList<>();
+        for (int i = 0; i < layouts.size(); i++) {
+            Layout layout = layouts.get(i);
+            long end = i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW;
+            Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
+            if (from.completeStamp() < end) {
+                Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
+                sharesOf(feed)
+                        .of(cursor.stream(), layout)
+                        .forEach((shard, share) -> ahead.add(new CountMatching(
+                                shard,
+                                share.partitions(),
+                                share.prefixes(),
+                                from,
+                                cursor.lineage().earliestAt(),
+                                stretch)));
             }
-            return sum(parts);
-        });
+        }
+        return lag(
+                place,
+                done.completeStamp(),
+                through -> sum(ahead.stream()
+                        .filter(part -> part.after().completeStamp() < through)
+                        .map(part -> countOwn(endingBy(through, part)))
+                        .toList()));
+    }
+
+    private static CountMatching endingBy(long stamp, CountMatching part) {
+        Stretch whole = part.stretch();
+        Stretch cut = new Stretch(whole.view(), whole.layout(), Math.min(stamp, whole.end()));
+        return new CountMatching(
+                part.shard(), part.partitions(), part.prefixes(), part.after(), part.earliestAt(), cut);
+    }
+
+    Set<Integer> shardsOf(Feed feed, int stream) {
+        return sharesOf(feed).of(stream, feed.layout()).keySet();
+    }
+
+    /** A group's streams come one after another, so the last feed's are enough to keep. */
+    private StreamShares sharesOf(Feed feed) {
+        if (shares == null || !shares.isOf(feed)) {
+            shares = new StreamShares(feed);
+        }
+        return shares;
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */

@@ -121,7 +121,7 @@ final class LagRound {
         long retention = context.catalog().retentionMillis();
         return feed == null
                 ? retention
-                : feed.partitionsOf(which.stream, feed.layout()).keySet().stream()
+                : probe.shardsOf(feed, which.stream).stream()
                         .map(sighting::keptMillis)
                         .filter(Objects::nonNull)
                         .reduce(Math::min)

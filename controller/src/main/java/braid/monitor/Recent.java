@@ -47,7 +47,7 @@ final class Recent<T> {
         long now = loop.nowMicros();
         if (latest == null || (latest.value.isDone() && now - latest.since >= maxAgeMicros)) {
             CompletableFuture<T> outcome = gather.get().thenApply(value -> {
-                known = new Dated<>(value, now);
+                known = new Dated<>(value, loop.nowMicros()); // By its start, a slow one would be stale at once.
                 return value;
             });
             latest = new Dated<>(outcome, now);

@@ -93,6 +93,7 @@ final class Reporter {
 
     CompletableFuture<Diagnosis> diagnose() {
         CompletableFuture<Optional<List<MeasuredGroup>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
+        CompletableFuture<List<MeasuredGroup>> round = groups.within(Long.MAX_VALUE);
         CompletableFuture<Sighting> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
@@ -105,7 +106,8 @@ final class Reporter {
                             context.catalog().shards(),
                             measured.map(List::size).orElse(0),
                             findings,
-                            TenantDoctor.heaviest(seen));
+                            TenantDoctor.heaviest(seen),
+                            measured.isEmpty() && !round.isCompletedExceptionally());
                 }));
     }
 

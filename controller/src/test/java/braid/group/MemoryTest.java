@@ -1,8 +1,10 @@
 package braid.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.GroupOptions;
+import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.model.BraidException;
@@ -56,6 +58,8 @@ class MemoryTest {
     void aGroupCannotGrowMuchBeyondTheRoom() {
         restartWith(SMALL_HEAP);
         KafkaGroup stored = rig.world.await(write(KafkaGroup.NONE, 10));
+        KafkaGroup other = new KafkaGroup(0, List.of(), List.of(), Bytes.of(new byte[900_000]));
+        rig.world.await(groups.change("other", ticket -> new WriteKafkaGroup("other", other, ticket)));
         fill();
 
         stored = rig.world.await(write(stored, 100_000));
@@ -91,6 +95,45 @@ class MemoryTest {
                     .hasSize(48)
                     .noneMatch(stream -> stream.worker().isEmpty());
         }
+    }
+
+    @Test
+    void aKafkaGroupCanGrowBackAfterAResizeHasTakenTheRoom() {
+        restartWith(SMALL_HEAP);
+        KafkaGroup stored = rig.world.await(write(KafkaGroup.NONE, 10));
+        rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
+        List<String> names = IntStream.range(0, 500).mapToObj(i -> "grown" + i).toList();
+        names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
+        rig.world.await(rig.client.admin().resize("narrow", 48));
+        names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
+
+        rig.world.await(write(stored, 100_000));
+    }
+
+    @Test
+    void aWorkerWhoseGroupHasNoRoomForAResizeIsToldAndTheGroupGoesOnOnceThereIsRoom() {
+        assertThat(fill()).isEqualTo(MANY);
+        rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
+        GroupOptions options = GroupOptions.of("grown", "narrow").startingAt(Start.earliest());
+        GroupWorker worker = rig.world.await(rig.client.joinAsync(options));
+        restartWith(8 << 20);
+        rig.world.await(rig.client.admin().resize("narrow", 48));
+        rig.runFor(30_000);
+
+        assertThatThrownBy(() -> {
+                    while (worker.poll() != null) {
+                        rig.runFor(1);
+                    }
+                })
+                .isInstanceOfSatisfying(
+                        BraidException.class, why -> assertThat(why.code()).isEqualTo(ErrorCode.TOO_LARGE))
+                .hasMessageContainingAll("new streams of 'narrow'", "heap of 8 MiB");
+        assertThat(rig.world.await(groups.show("grown")).group().workers()).isEmpty();
+        rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 8 MiB", rig.client.joinAsync(options));
+
+        IntStream.range(0, MANY / 2).forEach(number -> rig.world.await(groups.drop("g" + number)));
+        rig.runFor(2000);
+        rig.world.await(rig.client.joinAsync(options));
     }
 
     @Test

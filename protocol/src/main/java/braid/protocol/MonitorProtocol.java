@@ -111,10 +111,22 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
     @Tag(262)
     public record Diagnose() implements Request<Diagnosis> {}
 
-    /** What was looked at, and what was found, the gravest first. */
+    /**
+     * What was looked at, and what was found, the gravest first.
+     *
+     * @param measuring whether the groups are left out because they are still being measured, so that asking again will help
+     */
     @Tag(263)
-    public record Diagnosis(int nodes, int shards, int groups, List<Finding> findings, List<Use> heaviest)
-            implements Message {}
+    public record Diagnosis(
+            int nodes, int shards, int groups, List<Finding> findings, List<Use> heaviest, boolean measuring)
+            implements Message {
+        /** Returns whether all that is amiss is that the groups are still being measured. */
+        public boolean isPending() {
+            return measuring
+                    && findings.stream()
+                            .allMatch(each -> each.severity == Severity.NOTE || each.ailment == Ailment.LAG_UNKNOWN);
+        }
+    }
 
     /** Something that is wrong, and what to do. {@code subject} is such as "node 2" or "group search". */
     public record Finding(Severity severity, Ailment ailment, String subject, String cause, String remedy) {}

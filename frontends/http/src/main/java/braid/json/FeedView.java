@@ -3,6 +3,8 @@ package braid.json;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.StreamShares;
+import braid.model.StreamShares.Share;
 import braid.model.Table;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
@@ -16,19 +18,21 @@ public record FeedView(String name, List<String> tables, List<String> prefixes, 
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed) {
+            StreamShares shares = new StreamShares(feed);
             return new Detail(
                     FeedView.of(feed),
                     IntStream.range(0, feed.streams())
-                            .mapToObj(stream -> StreamView.of(feed, stream))
+                            .mapToObj(stream -> StreamView.of(feed, stream, shares.of(stream, feed.layout())))
                             .toList());
         }
     }
 
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
-        static StreamView of(Feed feed, int stream) {
-            SortedMap<Integer, PartitionSet> byShard = feed.partitionsOf(stream, feed.layout());
-            long[] bounds = PartitionSet.union(byShard.values()).bounds();
+        static StreamView of(Feed feed, int stream, SortedMap<Integer, Share> byShard) {
+            long[] bounds = PartitionSet.union(
+                            byShard.values().stream().map(Share::partitions).toList())
+                    .bounds();
             Map<String, String> ranges = new TreeMap<>();
             long partitions = 0;
             for (int i = 0; i < bounds.length; i += 2) {

@@ -128,8 +128,16 @@ final class Membership {
         request.assignments().forEach(each -> assignments.put(each.memberId(), Bytes.of(each.assignment())));
         return call.withGroup(
                 request.groupId(),
-                stored -> stored.group.sync(
-                        request.memberId(), request.groupInstanceId(), request.generationId(), assignments),
+                stored -> stored.group
+                        .sync(request.memberId(), request.groupInstanceId(), request.generationId(), assignments)
+                        .thenApply(answer -> {
+                            if (answer.errorCode() == Errors.GROUP_MAX_SIZE_REACHED.code()) {
+                                stored.whyClosed()
+                                        .ifPresent(why ->
+                                                call.complain("cannot use group '" + request.groupId() + "': " + why));
+                            }
+                            return answer;
+                        }),
                 Member::syncRefusal);
     }
 

@@ -194,6 +194,10 @@ final class StoredGroup {
         close(Coordinator.elsewhere());
     }
 
+    Optional<String> whyClosed() {
+        return Optional.ofNullable(failure).map(BraidException::getMessage);
+    }
+
     private void weigh() {
         memory.set(group.bytes() + MEMBER_OVERHEAD_BYTES * group.members().size());
     }

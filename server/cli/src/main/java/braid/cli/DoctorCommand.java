@@ -8,7 +8,9 @@ import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Diagnosis;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.Severity;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -22,6 +24,8 @@ final class DoctorCommand extends ClientCommand {
     private record View(
             boolean ok, int nodes, int shards, int groups, List<FindingView> findings, List<UseView> heaviest) {}
 
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
     private boolean ok;
 
     /** The first node may be the one that hangs. */
@@ -32,7 +36,7 @@ final class DoctorCommand extends ClientCommand {
 
     @Override
     void run(BraidClient client) {
-        Diagnosis diagnosis = client.await(client.call(new Diagnose()));
+        Diagnosis diagnosis = awaitDiagnosis(client);
         List<Finding> findings = diagnosis.findings();
         ok = findings.stream().allMatch(finding -> finding.severity() == Severity.NOTE);
         List<FindingView> views = findings.stream().map(FindingView::of).toList();
@@ -45,6 +49,20 @@ final class DoctorCommand extends ClientCommand {
     @Override
     int exitCode() {
         return ok ? 0 : Braid.FAILED;
+    }
+
+    /** Many wide groups take longer to measure than a node waits. That is waited for, unless there is something else to tell. */
+    private Diagnosis awaitDiagnosis(BraidClient client) {
+        for (boolean told = false; ; told = true) {
+            Diagnosis diagnosis = client.await(client.call(new Diagnose()));
+            if (!diagnosis.isPending()) {
+                return diagnosis;
+            }
+            if (!told) {
+                terminal().err().println("The nodes and shards are sound. The groups are still being measured.");
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
     }
 
     private String text(Diagnosis diagnosis) {
