@@ -8,6 +8,8 @@
 
 **Fix.** The record of the takeover sets aside the logs that it does without. If the survivor stays down, a second recovery takes them, with the first one's safe point.
 
+A second tester found that this first stopped a shard for good if the old majority had elected a leader before it heard of the record. A survivor whose log has gone on in the old era now calls the takeover off.
+
 **Cost.** Such a shard waits for the survivor or for a second command.
 
-**Test.** `UnfinishedTakeoverTest`, whose cases failed without the fix.
+**Test.** `UnfinishedTakeoverTest` and `ReturnAfterRecoveryTest`, whose cases failed without the fix.

@@ -8,6 +8,8 @@
 
 **Fix.** So does a later token or setting that the present catalog lacks. The nodes stop with `CONFLICT` and name the catalog.
 
+A second tester found that this first stopped nodes needlessly after two recoveries in a day, since a recovered catalog's stamps are a day ahead. Now only what follows the recovery's safe point counts (`ReturnAfterRecoveryTest`).
+
 **Cost.** More cases need an operator. The cluster's history still lacks those commands, so whoever gives the other up must repeat them.
 
 **Test.** `WayBackTest.aLongerRetentionThatOnlyTheyHaveStopsThemToo`, which failed without the fix.

@@ -5,6 +5,7 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Token;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Schema {
 
     /** There is one, named by the empty string, once all clocks have gone back. */
     public static final Kind<Dates> DATES = new Kind<>("dates/", Dates.class);
+
+    /** By hash. */
+    public static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
 
     /** By node. */
     public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);

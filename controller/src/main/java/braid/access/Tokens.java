@@ -1,5 +1,6 @@
 package braid.access;
 
+import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
 import braid.access.AccessProtocol.DeclareFirstToken;
@@ -31,10 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tokens in the catalog. A revoked one stays for some minutes, so that its holder is told why it is refused.
  */
-public final class Tokens {
-    /** By hash. */
-    public static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
-
+final class Tokens {
     /** By node. Hosts that were set up apart have different first tokens, and a list or a revocation must cover all. */
     private static final Kind<DeclareFirstToken> FIRST = new Kind<>("first-token/", DeclareFirstToken.class);
 

@@ -2,7 +2,6 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.access.Tokens;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
@@ -256,8 +255,7 @@ final class ReplicaDisposer {
         return unfinished != null
                 && node != unfinished.survivor()
                 && unfinished.missing().contains(node)
-                && replica.lastIndex() > 0
-                && Eras.of(replica.term()) <= Eras.of(unfinished.lastTerm());
+                && replica.lastIndex() > 0;
     }
 
     /** Until the {@link Survivor} is done, no other copy of the shard is given up. */
@@ -338,12 +336,25 @@ final class ReplicaDisposer {
 
     /** Returns the stamp of a catalog's last change of a token or the settings that the present one lacks, such as a revocation. */
     private long lastSafeguardOnlyIn(Shard leftOut) {
-        return Stream.of(Tokens.TOKEN, Schema.SETTINGS)
+        long shared = sharedWith(leftOut);
+        return Stream.of(Schema.TOKEN, Schema.SETTINGS)
                 .flatMap(kind -> leftOut.loggedRegisters(kind.prefix()).stream())
-                .filter(register -> requireNonNull(register.value()).length() > 0)
+                .filter(register -> register.stamp() > shared)
                 .filter(register -> !catalog.factAt(register.key()).value().equals(register.value()))
                 .mapToLong(Register::stamp)
                 .reduce(Stamps.NONE, Math::max);
+    }
+
+    /** Returns the safe point of the recovery that left a catalog out. Those of earlier ones are below its charter, which each writes anew. */
+    private long sharedWith(Shard leftOut) {
+        long begun = leftOut.loggedRegisters(Schema.CHARTER.prefix()).stream()
+                .mapToLong(Register::stamp)
+                .reduce(Stamps.NONE, Math::max);
+        return catalog.recoveries().stream()
+                .filter(recovery -> recovery.shard() == Catalog.SHARD && recovery.stamp() >= begun)
+                .mapToLong(Catalog.Recovery::stamp)
+                .min()
+                .orElse(Stamps.NONE);
     }
 
     /** Returns, by name, the stamps of a catalog's tables that the present one lacks. Their changes are lost with it, in every shard. */

@@ -10,6 +10,7 @@ import braid.control.RecoveryProtocol.Outcome;
 import braid.control.RecoveryProtocol.TakenOver;
 import braid.link.Futures;
 import braid.peer.NodeContext;
+import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -103,8 +104,15 @@ final class Survivor {
     private boolean isOver(Takeover takeover) {
         ReplicaStatus replica = replicas.status(takeover.shard());
         return replica != null
-                && replica.inTouch()
-                && (replica.members().voters().size() > 1 || leads(takeover.shard()));
+                && (hasGoneOnWithoutIt(takeover, replica)
+                        || (replica.inTouch() && (replica.members().voters().size() > 1 || leads(takeover.shard()))));
+    }
+
+    /** The old majority is set aside as soon as it hears of the takeover, and then only the log shows that it was back. */
+    private boolean hasGoneOnWithoutIt(Takeover takeover, ReplicaStatus replica) {
+        long known = Math.max(
+                takeover.lastTerm(), Succession.of(catalog, takeover.shard()).term());
+        return replica.lastTerm() > takeover.lastTerm() && Eras.of(replica.term()) <= Eras.of(known);
     }
 
     /** A replica counts as leading only once the first entry of its term is committed. */
