@@ -17,4 +17,7 @@ A start a minute after what they now show must give nothing in the first. In the
 message has all three times. One witness is believed: a reader whose own clock has passed the time that the nodes' went back from gets all since, as before.
 That costs an HTTP reader, or one on a node's machine, its start by a time that the clocks have lost, for as long as they are behind.
 
-**Test.** `WrongClocksTest.clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated` and `lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince`. `aStartInTheFutureIsRefusedIfTheClocksHaveShownItsTime`.
+Kafka's search asks for the first record with such a timestamp, and so need not guess. But in a partition that had none it waited for one, and failed. It now reads until the present, and finds none.
+That costs each search one more question to the partition's shards.
+
+**Test.** `WrongClocksTest.clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated` and `lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince`. `aStartInTheFutureIsRefusedIfTheClocksHaveShownItsTime` and `aKafkaSearchForATimeThatTheClocksHaveShownAndNoRecordHasFindsNone`.

@@ -137,8 +137,15 @@ final class Caller implements Callers.Caller {
 
     /** Reads through this node, which sends the pages of all streams together. */
     CompletableFuture<Reader> read(Feed feed, int partition, long afterStamp) {
-        ReadOptions options = ReadOptions.feed(feed.name())
-                .streams(partition)
+        return read(ReadOptions.feed(feed.name()), feed, partition, afterStamp);
+    }
+
+    CompletableFuture<Reader> readUntilNow(Feed feed, int partition, long afterStamp) {
+        return read(ReadOptions.feed(feed.name()).untilNow(), feed, partition, afterStamp);
+    }
+
+    private CompletableFuture<Reader> read(ReadOptions ofFeed, Feed feed, int partition, long afterStamp) {
+        ReadOptions options = ofFeed.streams(partition)
                 .firstLayout()
                 .from(Start.afterStamp(afterStamp))
                 .via(nodeAddress)

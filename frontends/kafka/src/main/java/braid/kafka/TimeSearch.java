@@ -15,7 +15,7 @@ import braid.protocol.Numbering;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 
-/** Finds a partition's first record whose timestamp is at or after some time. The shards know its stamp. */
+/** Finds a partition's first record whose timestamp is at or after some time. The shards know its stamp, or once the clocks have gone back only that it is not earlier. */
 final class TimeSearch {
     private final CompletableFuture<ListOffsetsPartitionResponse> found = new CompletableFuture<>();
     private final Numbering numbering;
@@ -34,7 +34,7 @@ final class TimeSearch {
                 return completedFuture(new ListOffsetsPartitionResponse());
             }
             return call.caller()
-                    .read(feed, stream, start.stamp())
+                    .readUntilNow(feed, stream, start.stamp())
                     .thenCompose(reader -> new TimeSearch(start, millis).read(reader, call.broker().loop));
         });
     }
@@ -45,6 +45,9 @@ final class TimeSearch {
             try {
                 for (Batch batch; !found.isDone() && (batch = reader.poll()) != null; ) {
                     search(batch.scan());
+                }
+                if (reader.isFinished()) {
+                    found.complete(new ListOffsetsPartitionResponse());
                 }
             } catch (BraidException trimmedOrDropped) {
                 giveUp();

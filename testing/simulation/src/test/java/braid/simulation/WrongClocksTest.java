@@ -14,6 +14,7 @@ import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.Table;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -25,6 +26,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -169,6 +174,35 @@ class WrongClocksTest extends Story {
                 .isEmpty();
         pass(60);
         assertThat(read(ReadOptions.feed("changes").from(soon).untilNow())).isEmpty();
+    }
+
+    /** Kafka asks for the first record with such a timestamp, so there is nothing to guess. */
+    @Test
+    void aKafkaSearchForATimeThatTheClocksHaveShownAndNoRecordHasFindsNone() {
+        start(1, 2, 20, 1);
+        setAllClocks(Duration.ofDays(1), false);
+        pass(3);
+        Table other = cluster.createTable("other", 20, "");
+        writer.write(other, "key", "value");
+        await(writer::isDone);
+        setAllClocks(Duration.ZERO, false);
+        pass(3);
+        save(keyIn(0));
+        assertThat(cluster.datings()).anyMatch(dates -> dates.leadMillis() > 0);
+
+        var partition =
+                new ListOffsetsPartition().setTimestamp(now().plusSeconds(60).toEpochMilli());
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic().setName("changes").setPartitions(List.of(partition))));
+        var kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        var found = world.await(kafka.call(SimNode.kafkaAddressOf(0), request, 5, ListOffsetsResponseData.class))
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
+
+        assertThat(found.errorCode()).isZero();
+        assertThat(found.offset()).isEqualTo(-1);
     }
 
     @Test
