@@ -8,7 +8,7 @@
 spare room again, and copied it whole to grow or shrink.
 
 **Fix.** The rows lie in blocks of 128, with no spare room and no copy. In one run of the same flood the live heaps were 82 to 124 MB, and all nodes lived.
-The rows are still not counted against the heap: that would end windows at other entries than earlier releases did, whose logs are replayed.
+The rows were [counted against the heap later](receipts-and-rows-ended-nodes.md).
 
 **Cost.** One more lookup for each row that is read.
 

@@ -11,6 +11,8 @@ had the same effect. A Kafka group shrinks when its members leave, and its growt
 **Fix.** While a group has no room for its feed's new streams, each request of a worker but its leave gets `TOO_LARGE`, with the limit that was met. Once their sessions have ended, the
 group can be shown and dropped. A Kafka group's growth is weighed with Kafka groups only, and a refusal of its assignment is logged.
 
+Such a resize also caused elections, since the work on groups was spread over turns by their sizes before it. It now goes by their feeds' streams. No test shows that.
+
 **Cost.** Such workers must be started again when there is room. All groups together can weigh 43% of the heap, where it was 33%.
 
 **Test.** `braid.group.MemoryTest`: `aWorkerWhoseGroupHasNoRoomForAResizeIsToldAndTheGroupGoesOnOnceThereIsRoom` and `aKafkaGroupCanGrowBackAfterAResizeHasTakenTheRoom`.

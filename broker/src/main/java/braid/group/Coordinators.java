@@ -1,6 +1,7 @@
 package braid.group;
 
 import braid.host.Loop;
+import braid.model.Feed;
 import braid.peer.NodeContext;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
 final class Coordinators implements Shards.Observer {
+    /** About what a stream takes in a stored group. */
+    private static final int SEAT_BYTES = 24;
+
     private final NodeContext context;
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
@@ -81,10 +85,14 @@ final class Coordinators implements Shards.Observer {
     /** The chore is for whichever coordinator the group has by then, if any. */
     private void addChore(Coordinator coordinator, String purpose, Consumer<Coordinator> task) {
         String name = coordinator.name;
+        // After a resize, a group is as much work as it is about to become.
+        Feed feed = context.catalog().feed(coordinator.register.feed());
         chores.add(
                 name,
                 purpose,
-                coordinator.register.size(),
+                Math.max(
+                        coordinator.register.size(),
+                        feed == null ? 0 : feed.homes().size() * SEAT_BYTES),
                 () -> Optional.ofNullable(byGroup.get(name)).ifPresent(task));
     }
 

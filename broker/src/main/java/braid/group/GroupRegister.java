@@ -46,6 +46,7 @@ final class GroupRegister {
     private @Nullable Register register;
     private @Nullable GroupRecord outline;
     private @Nullable BraidException noRoomForStreams;
+    private int feed;
     private boolean writing;
     private boolean refused;
     private boolean closed;
@@ -109,6 +110,11 @@ final class GroupRegister {
 
     int size() {
         return sizeOf(register);
+    }
+
+    /** Returns the id of the group's feed, without decoding the group. A Kafka group has 0. */
+    int feed() {
+        return feed;
     }
 
     boolean isWriting() {
@@ -257,6 +263,7 @@ final class GroupRegister {
         register = shard.registers().get(key);
         GroupRecord stored = stored();
         outline = stored == null ? null : outlineOf(stored);
+        feed = stored == null ? 0 : stored.feed().id();
     }
 
     private static GroupRecord outlineOf(GroupRecord group) {

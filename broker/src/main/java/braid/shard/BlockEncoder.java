@@ -76,7 +76,7 @@ final class BlockEncoder {
             }
         }
         encoder.sort();
-        return new Block(admitted, encoder.receipts.view(), encoder.cut(cuts, compressFrom));
+        return new Block(admitted, encoder.receipts.view(), encoder.cut(cuts, compressFrom), 0);
     }
 
     private void collect(int batchIndex, int checksum) {

@@ -51,21 +51,32 @@ public sealed interface Command {
      * has;
      *     then, for each change in the order of the batches, its place among the pieces' changes
      * @param pieces with no stamp and no sequence numbers yet
+     * @param roomKib the {@link ReplicaRoom} of the leader. It is in the log since all replicas must apply it alike. Older logs
+     *     have 0, for no limit
      */
     @Tag(6)
-    record Block(int batches, Bytes receipts, List<Piece> pieces) implements Command {
+    record Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) implements Command {
         static final Fields<Block> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Block block) {
                 out.writeSigned(block.batches);
                 out.writeSized(block.receipts);
                 Records.writeList(out, Piece.class, block.pieces);
+                out.writeSigned(block.roomKib);
             }
 
             @Override
             public Block read(ByteReader in) {
-                return new Block((int) in.readSigned(), in.readSized(), Records.readList(in, Piece.class));
+                return new Block(
+                        (int) in.readSigned(),
+                        in.readSized(),
+                        Records.readList(in, Piece.class),
+                        in.hasRemaining() ? (int) in.readSigned() : 0);
             }
         };
+
+        Block withRoom(int kib) {
+            return new Block(batches, receipts, pieces, kib);
+        }
     }
 }

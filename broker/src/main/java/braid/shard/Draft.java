@@ -45,13 +45,22 @@ final class Draft {
     private final Admission admission;
     private final long[] cuts;
     private final int compressFrom;
+    private final int roomKib;
 
     /** The sessions with a refused batch. Their later ones are out of turn. */
     private @Nullable LongHashSet interrupted;
 
     private Bytes payload = Bytes.EMPTY;
 
-    Draft(List<Write> writes, int bytes, long term, long stamp, Admission admission, long[] cuts, int compressFrom) {
+    Draft(
+            List<Write> writes,
+            int bytes,
+            long term,
+            long stamp,
+            Admission admission,
+            long[] cuts,
+            int compressFrom,
+            int roomKib) {
         this.writes = writes;
         this.bytes = bytes;
         this.term = term;
@@ -59,6 +68,7 @@ final class Draft {
         this.admission = admission;
         this.cuts = cuts;
         this.compressFrom = compressFrom;
+        this.roomKib = roomKib;
     }
 
     /** Checks, sorts and compresses the fresh batches, on any thread. */
@@ -73,7 +83,7 @@ final class Draft {
                 size += piece.storedBytes() + 32;
             }
             ByteWriter out = new ByteWriter(size);
-            Records.write(out, Command.class, block);
+            Records.write(out, Command.class, block.withRoom(roomKib));
             payload = out.view();
         }
         return this;

@@ -5,10 +5,12 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.ToIntFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -78,26 +80,48 @@ final class ProducerStates {
 
     /** Drops receipts if there are too many. Called at the same entries on every replica. */
     void limitReceipts() {
-        long numbers = 0;
+        limit(Receipts::numbers, MAX_NUMBERS);
+    }
+
+    /** Drops receipts if they take more memory than this. Called at the same entries, and with the same size, on every replica. */
+    void limitReceiptsTo(long bytes) {
+        limit(Receipts::bytes, bytes);
+    }
+
+    private void limit(ToIntFunction<Receipts> measure, long most) {
+        long total = 0;
         for (ProducerSession session : byId.values()) {
-            numbers += session.receipts.numbers();
+            total += measure.applyAsInt(session.receipts);
         }
-        if (numbers <= MAX_NUMBERS) {
+        if (total <= most) {
             return;
         }
         for (ProducerSession session : leastUsedFirst()) {
-            if (numbers > MAX_NUMBERS && session.receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS) {
-                numbers -= session.receipts.numbers();
+            if (total > most && session.receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS) {
+                total -= measure.applyAsInt(session.receipts);
                 session.receipts.strip();
-                numbers += session.receipts.numbers();
+                total += measure.applyAsInt(session.receipts);
             }
         }
     }
 
+    /** The result may wait long for the disk, so its receipts stay packed, and are unpacked a session at a time. */
     Saved toCheckpoint() {
-        List<SavedSession> saved = leastUsedFirst().stream()
-                .map(session -> new SavedSession(session.id, session.receipts.all()))
-                .toList();
+        List<ProducerSession> sessions = leastUsedFirst();
+        long[] ids = sessions.stream().mapToLong(session -> session.id).toArray();
+        List<Receipts> copies =
+                sessions.stream().map(session -> session.receipts.copy()).toList();
+        List<SavedSession> saved = new AbstractList<>() {
+            @Override
+            public SavedSession get(int index) {
+                return new SavedSession(ids[index], copies.get(index).all());
+            }
+
+            @Override
+            public int size() {
+                return ids.length;
+            }
+        };
         return new Saved(forgottenThrough, saved, byCountOnly);
     }
 

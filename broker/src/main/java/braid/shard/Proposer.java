@@ -151,7 +151,8 @@ final class Proposer {
                 leading.tickStamp(),
                 leading.admission(),
                 shard.logs().watchedBounds(),
-                leading.compressFrom());
+                leading.compressFrom(),
+                shard.room().kib());
     }
 
     void propose(Draft draft) {

@@ -3,8 +3,12 @@ package braid.shard;
 import braid.model.ChangeFormat;
 import braid.shard.ProducerStates.Receipt;
 import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receipts of one session that its writer may lack, oldest first, and always the last.
  *
- * <p>They are rows of numbers in one reused array. A busy shard saves a batch for nearly every change, and objects
- * would cost each a chain of cache misses, and the garbage collector a copy.
+ * <p>They are rows in one reused array. A busy shard saves a batch for nearly every change, and objects would cost each a
+ * chain of cache misses, and the garbage collector a copy. The sequence numbers are varints, as in a checkpoint: a shard
+ * keeps a million of them for writers that may be long gone.
  *
  * <p>A batch's changes of one partition have consecutive sequence numbers, and a repeat brings the partitions again. So a
  * receipt need keep only the first number of each.
@@ -29,17 +34,28 @@ final class Receipts {
     /** No HTTP request makes more batches for one shard: it has 16 MiB, and any two in a row have over 1.1 MiB. */
     private static final int MAX_STRIPPED = 32;
 
-    private static final int NUMBER = 0;
-    private static final int STAMP = 1;
-    private static final int CHECKSUM = 2;
-    private static final int COUNT = 3;
-    private static final int SEQUENCES = 4;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
-    private long[] rows = new long[0];
+    private static final int NUMBER = 0;
+    private static final int STAMP = 8;
+    private static final int CHECKSUM = 16;
+    private static final int COUNT = 20;
+    private static final int LENGTH = 24;
+    private static final int SEQUENCES = 28;
+
+    /** What a receipt counts as, besides its sequence numbers. */
+    private static final int NUMBERS_OF_A_ROW = 4;
+
+    /** Up to this size, an array is worth more as room for the next receipts than as free memory. */
+    private static final int SMALL_BYTES = 256;
+
+    private byte[] rows = new byte[0];
     private int first;
     private int last;
     private int end;
     private int size;
+    private int numbers;
 
     /** Returns each change's sequence number, or null if these cannot be the changes of the receipt. */
     static long @Nullable [] sequencesOf(Receipt receipt, Bytes changes) {
@@ -73,56 +89,73 @@ final class Receipts {
 
     /** Returns how many numbers the receipts hold in all. */
     int numbers() {
+        return numbers;
+    }
+
+    /** Returns about what they take, in memory and in a checkpoint. It depends on nothing but the receipts. */
+    int bytes() {
         return end - first;
     }
 
     long firstNumber() {
-        return rows[first + NUMBER];
+        return longAt(first + NUMBER);
     }
 
     long lastNumber() {
-        return rows[last + NUMBER];
+        return longAt(last + NUMBER);
     }
 
     long lastStamp() {
-        return rows[last + STAMP];
+        return longAt(last + STAMP);
     }
 
-    /** Adds a receipt with room for its sequence numbers, which {@link #fill} supplies. */
+    /** Adds a receipt of so many sequence numbers, which {@link #fill} supplies. */
     void add(long number, long stamp, int checksum, int count) {
-        int length = SEQUENCES + count;
-        if (end + length > rows.length) {
-            moveToFront(numbers() + length);
-        }
+        makeRoom(SEQUENCES + count);
         last = end;
-        end += length;
+        end += SEQUENCES;
         size++;
-        rows[last + NUMBER] = number;
-        rows[last + STAMP] = stamp;
-        rows[last + CHECKSUM] = checksum;
-        rows[last + COUNT] = count;
+        numbers += NUMBERS_OF_A_ROW + count;
+        LONG.set(rows, last + NUMBER, number);
+        LONG.set(rows, last + STAMP, stamp);
+        INT.set(rows, last + CHECKSUM, checksum);
+        INT.set(rows, last + COUNT, count);
+        INT.set(rows, last + LENGTH, 0);
     }
 
-    /** Copies in the sequence numbers of a receipt, if it is still here. */
+    /** Copies in the sequence numbers of a receipt, once, if it is still here. */
     void fill(long number, long[] sequences, int from) {
-        int row = rowOf(number);
-        if (row < end) {
-            System.arraycopy(sequences, from, rows, row + SEQUENCES, (int) rows[row + COUNT]);
+        if (rowOf(number) == end) {
+            return;
         }
+        int count = intAt(rowOf(number) + COUNT);
+        ByteWriter packed = new ByteWriter(3 * count + 10);
+        for (int i = from; i < from + count; i++) {
+            packed.writeSigned(sequences[i]);
+        }
+        int length = packed.size();
+        makeRoom(length);
+        int row = rowOf(number);
+        int at = row + SEQUENCES;
+        System.arraycopy(rows, at, rows, at + length, end - at);
+        System.arraycopy(packed.view().array(), 0, rows, at, length);
+        INT.set(rows, row + LENGTH, length);
+        last += row == last ? 0 : length;
+        end += length;
     }
 
     void dropThrough(long number) {
-        for (; first < end && rows[first + NUMBER] <= number; first = next(first)) {
-            size--;
+        while (first < end && firstNumber() <= number) {
+            dropFirst();
         }
     }
 
     /** Keeps only the last few receipts, and not their sequence numbers. */
     void strip() {
-        for (; size > MAX_STRIPPED; size--) {
-            first = next(first);
+        while (size > MAX_STRIPPED) {
+            dropFirst();
         }
-        long[] stripped = new long[size * SEQUENCES];
+        byte[] stripped = new byte[size * SEQUENCES];
         for (int row = first, to = 0; row < end; row = next(row), to += SEQUENCES) {
             System.arraycopy(rows, row, stripped, to, COUNT);
         }
@@ -130,10 +163,11 @@ final class Receipts {
         first = 0;
         end = stripped.length;
         last = end - SEQUENCES;
+        numbers = size * NUMBERS_OF_A_ROW;
     }
 
     boolean isStripped() {
-        return rows[first + COUNT] == 0;
+        return intAt(first + COUNT) == 0;
     }
 
     @Nullable
@@ -150,31 +184,64 @@ final class Receipts {
         return all;
     }
 
+    /** Returns a copy, which another thread may read. */
+    Receipts copy() {
+        Receipts copy = new Receipts();
+        copy.rows = Arrays.copyOfRange(rows, first, end);
+        copy.last = last - first;
+        copy.end = end - first;
+        copy.size = size;
+        copy.numbers = numbers;
+        return copy;
+    }
+
+    private void dropFirst() {
+        size--;
+        numbers -= NUMBERS_OF_A_ROW + intAt(first + COUNT);
+        first = next(first);
+    }
+
     private int rowOf(long number) {
         int row = number == lastNumber() ? last : first;
-        while (row < end && rows[row + NUMBER] != number) {
+        while (row < end && longAt(row + NUMBER) != number) {
             row = next(row);
         }
         return row;
     }
 
     private int next(int row) {
-        return row + SEQUENCES + (int) rows[row + COUNT];
+        return row + SEQUENCES + intAt(row + LENGTH);
     }
 
     private Receipt receiptAt(int row) {
-        return new Receipt(
-                rows[row + NUMBER],
-                rows[row + STAMP],
-                (int) rows[row + CHECKSUM],
-                Arrays.copyOfRange(rows, row + SEQUENCES, next(row)));
+        long[] sequences = new long[intAt(row + COUNT)];
+        ByteReader in = new ByteReader(rows, row + SEQUENCES, intAt(row + LENGTH));
+        for (int i = 0; in.hasRemaining(); i++) {
+            sequences[i] = in.readSigned();
+        }
+        return new Receipt(longAt(row + NUMBER), longAt(row + STAMP), intAt(row + CHECKSUM), sequences);
+    }
+
+    private long longAt(int index) {
+        return (long) LONG.get(rows, index);
+    }
+
+    private int intAt(int index) {
+        return (int) INT.get(rows, index);
     }
 
     /** Keeps the array unless it is too small, or so large that it is left over from a burst. */
-    private void moveToFront(int needed) {
-        long[] target = 3 * needed / 2 <= rows.length && rows.length <= 16 * needed ? rows : new long[2 * needed];
-        System.arraycopy(rows, first, target, 0, numbers());
+    private void makeRoom(int more) {
+        int needed = bytes() + more;
+        int wanted = needed + Math.max(needed / 4, Math.min(needed, SMALL_BYTES));
+        boolean isLeftOver = rows.length > 2 * wanted + SMALL_BYTES;
+        if (end + more <= rows.length && !isLeftOver) {
+            return;
+        }
+        byte[] target = needed + needed / 8 <= rows.length && !isLeftOver ? rows : new byte[wanted];
+        System.arraycopy(rows, first, target, 0, bytes());
         rows = target;
+        last = Math.max(0, last - first);
         end -= first;
         first = 0;
     }

@@ -64,6 +64,7 @@ public final class Shard implements StateMachine {
     private final Replica replica;
     private final PartitionLogs logs;
     private final WindowBlocks blocks;
+    private final ReplicaRoom room;
     private final Tenure tenure;
     private final Proposer proposer;
     private final MergerSubscriptions watches;
@@ -93,6 +94,7 @@ public final class Shard implements StateMachine {
         this.replica = replica;
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
+        this.room = new ReplicaRoom(shards, logs);
         this.tenure = new Tenure(context.loop(), replica);
         this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
@@ -277,6 +279,10 @@ public final class Shard implements StateMachine {
         proposer.add(proxy, batch);
     }
 
+    ReplicaRoom room() {
+        return room;
+    }
+
     EraStart eraStart() {
         return eraStart;
     }
@@ -332,7 +338,9 @@ public final class Shard implements StateMachine {
         if (command != null) {
             writtenSinceSeal = !sealAsked;
         }
-        if (sealAsked || windowBytes >= context.config().tuning().windowBytes()) {
+        long roomBytes = ReplicaRoom.bytesBy(command);
+        if (sealAsked || windowBytes >= context.config().tuning().windowBytes() || logs.openIndexBytes() >= roomBytes) {
+            sessions.limitReceiptsTo(roomBytes);
             seal(entry, command instanceof Seal seal && seal.endFile(), sealAsked);
         }
         proposer.onApplied(entry, sequencer, refusal);
@@ -466,6 +474,9 @@ public final class Shard implements StateMachine {
         sessions.limitReceipts();
         CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile);
         blocks.clear();
+        if (room.isAheadOfDisk()) {
+            replica.pauseApplying(sealed);
+        }
         if (!checkpointAsked && bytesSinceCheckpoint < bytesBetweenCheckpoints()) {
             return;
         }

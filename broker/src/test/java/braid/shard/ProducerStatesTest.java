@@ -11,6 +11,7 @@ import braid.wire.Records;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProducerStatesTest {
@@ -133,6 +134,25 @@ class ProducerStatesTest {
         sessions.limitReceipts();
 
         assertThat(offer(batch(1, 0, 1), 200).sequences()).containsExactly(7);
+    }
+
+    @Test
+    void receiptsKeepToTheRoomThatTheLogGivesThem() {
+        long[] sequences = LongStream.range(0, 3000).map(i -> 100_000 + i).toArray();
+        save(batch(1, 0, 1), 1, new long[] {7});
+        for (int session = 2; session <= 200; session++) {
+            save(batch(session, 0, 1), session, sequences);
+        }
+        sessions.limitReceiptsTo(500_000);
+        ProducerStates.Saved saved = sessions.toCheckpoint();
+        save(new Batch(0, 200, 0, 2, 1, Bytes.utf8("after the checkpoint"), false), 201, new long[] {9});
+        Bytes checkpoint = Records.encode(ProducerStates.Saved.class, saved);
+        sessions = new ProducerStates(Records.decode(ProducerStates.Saved.class, checkpoint));
+
+        assertThat(checkpoint.length()).isBetween(450_000, 500_000);
+        assertThat(offer(batch(1, 0, 1), 300).sequences()).containsExactly(7);
+        assertThat(offer(batch(2, 0, 1), 301).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(offer(batch(200, 0, 1), 302).sequences()).isEqualTo(sequences);
     }
 
     private Ack offer(Batch batch, long stamp) {

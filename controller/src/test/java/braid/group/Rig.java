@@ -9,17 +9,20 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.node.Node;
+import braid.partition.PartitionLogs;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.shard.Shard;
 import braid.testing.SimHost;
 import braid.testing.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,6 +109,15 @@ final class Rig {
                 .mapToLong(node -> node.shards().get(shard).logBytes())
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns a node's partition logs, by shard. */
+    List<PartitionLogs> logsOn(int node) {
+        return nodes[node].shards().all().stream()
+                .filter(shard -> shard.id() >= 0)
+                .sorted(Comparator.comparingInt(Shard::id))
+                .map(Shard::logs)
+                .toList();
     }
 
     Feed feed() {

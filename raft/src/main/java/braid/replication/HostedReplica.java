@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Joins a {@link Raft} to its {@link StateMachine}. */
 final class HostedReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+    private static final long LONGEST_PAUSE_MICROS = 5_000_000;
     /** What the state machine was last told. */
     private record Standing(
             long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {
@@ -48,6 +49,7 @@ final class HostedReplica implements Replica {
     private Standing standing;
     private long termLed;
     private long applied;
+    private CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
 
     private final Laziness laziness;
     private boolean awaited;
@@ -138,8 +140,9 @@ final class HostedReplica implements Replica {
         return flushed && !isInstalling() && hasUnapplied() && !mayApplyLater();
     }
 
+    /** Returns whether there is an entry that can be applied now. */
     boolean hasUnapplied() {
-        return !removed && applied < raft.commitIndex();
+        return !removed && pause.isDone() && applied < raft.commitIndex();
     }
 
     Entry nextEntry() {
@@ -312,6 +315,19 @@ final class HostedReplica implements Replica {
         check(state.length() <= MAX_BYTES, "A checkpoint is too large", shard, state);
         touch().checkpoint(index, state);
         return whenSaved();
+    }
+
+    @Override
+    public void pauseApplying(CompletableFuture<?> until) {
+        CompletableFuture<?> over = new CompletableFuture<>();
+        Runnable resume = () -> {
+            if (over.complete(null) && !removed) {
+                touch();
+            }
+        };
+        pause = over;
+        node.loop().schedule(LONGEST_PAUSE_MICROS, resume);
+        Futures.whenDone(node.loop(), until, done -> resume.run(), failed -> resume.run());
     }
 
     @Override

@@ -69,6 +69,12 @@ public interface Replica {
     /** Completes once all that the journal has been given so far is durable. */
     CompletableFuture<Void> whenSaved();
 
+    /**
+     * Applies no further entry until something is done, but for a few seconds at most: what it waits for may itself need an
+     * entry, as a full disk needs a trim.
+     */
+    void pauseApplying(CompletableFuture<?> until);
+
     /** Says whether readers wait here, so that each commit should be reported and applied at once, not in bulk. */
     void wantPromptCommits(boolean wanted);
 }

@@ -144,6 +144,16 @@ public final class PartitionLogs {
         history.onCheckpointed(manifest);
     }
 
+    /** Returns the memory that the index of the open window takes. With tiny changes, that is many times their size. */
+    public long openIndexBytes() {
+        return live.indexBytesAfter(sealedAt);
+    }
+
+    /** Returns the same for the windows that are on their way to the disk. */
+    public long waitingIndexBytes() {
+        return live.indexBytesAfter(Math.min(sealedAt, history.durable().through())) - openIndexBytes();
+    }
+
     /** Returns whether seals are stuck behind a slow or full disk, so that writes should be refused. */
     public boolean isBackedUp() {
         return history.isBackedUp();

@@ -141,6 +141,11 @@ public final class LiveLogs {
         return window;
     }
 
+    /** Returns the memory that the runs after a stamp take, besides their changes. The same on every replica that has them all. */
+    public long indexBytesAfter(long stamp) {
+        return (runs.end() - runs.firstAfter(Position.endOf(stamp))) * RunBuffer.RUN_BYTES;
+    }
+
     /** Returns where the logs end that have changed after a stamp, in stream order. */
     public List<Position> endPositionsAfter(long stamp) {
         List<Position> endPositions = new ArrayList<>();

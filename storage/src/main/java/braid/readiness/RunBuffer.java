@@ -18,6 +18,9 @@ final class RunBuffer {
     /** Below every run's number. */
     static final long NONE = -1;
 
+    /** A row, its place for a piece, and its part of that piece's index. It decides where windows end, so it must not change. */
+    static final int RUN_BYTES = 64;
+
     private static final int STAMP = 0;
     private static final int PARTITION = 1;
     private static final int FIRST_SEQUENCE = 2;
