@@ -101,7 +101,9 @@ public final class TrimNotes {
             this.hasNews = feed.prefixes().isEmpty();
             if (before != null) {
                 before.lasts().forEach(last -> lasts.put(last.stream(), last.position()));
-                boolean missedAMove = feed.layoutAt(known + 1).version() != before.layout();
+                // A note without a change has given none to a wrong stream. Its layout may just have been dropped.
+                boolean missedAMove =
+                        !lasts.isEmpty() && feed.layoutAt(known + 1).version() != before.layout();
                 floor = missedAMove ? LATER.apply(before.floor(), Position.endOf(known)) : before.floor();
             }
         }
