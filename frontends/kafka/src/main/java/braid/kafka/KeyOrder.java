@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyOrder {
     private static final int SLOTS = 1 << 17;
     private static final int SOURCES = 1 << 14;
+    private static final String ADVICE =
+            " Use a partitioner that sends each key to one partition. If this is MirrorMaker,"
+                    + " the source topic has the key in two partitions, as after it has gained partitions.";
     static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
     /**
@@ -81,7 +84,7 @@ final class KeyOrder {
                     throw new BraidException(
                             ErrorCode.INVALID_ARGUMENT,
                             "The producer sends a key to several partitions, and has too many keys under way for"
-                                    + " their order to be checked. Use a partitioner that sends each key to one partition.");
+                                    + " their order to be checked." + ADVICE);
                 }
                 if (!source.displacedBatches.isEmpty()) {
                     return source.displacedBatches.iterator().next();
@@ -92,9 +95,8 @@ final class KeyOrder {
                 if (change.timestamp() <= timestamps[slot] || !earlier.saved.getNow(true)) {
                     throw new BraidException(
                             ErrorCode.INVALID_ARGUMENT,
-                            ("The producer sent one key to partitions %d and %d at once, so the order of its records"
-                                            + " is lost. Use a partitioner that sends each key to one partition.")
-                                    .formatted(earlier.partition, batch.partition));
+                            "The producer sent one key to partitions %d and %d at once, so the order of its records is lost.%s"
+                                    .formatted(earlier.partition, batch.partition, ADVICE));
                 }
                 if (!earlier.saved.isDone()) {
                     return earlier.saved;

@@ -30,6 +30,15 @@ class KeyOrderTest {
     }
 
     @Test
+    void theRefusalNamesTheCauseForAMirrorToo() {
+        assertThat(send(PRODUCER, "order", 1, 20, completedFuture(true))).isNull();
+
+        assertThatThrownBy(() -> send(PRODUCER, "order", 0, 19, completedFuture(true)))
+                .hasMessageContaining("partitions 1 and 0")
+                .hasMessageContaining("If this is MirrorMaker, the source topic has the key in two partitions");
+    }
+
+    @Test
     void producerThatMovesKeysWaitsForItsDisplacedRecord() {
         moveAKey();
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
