@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Fact;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
@@ -12,7 +11,6 @@ import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
@@ -20,19 +18,15 @@ import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
-import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import braid.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -289,8 +283,7 @@ final class ReplicaDisposer {
         if (consent || own == null || !isLeftOut(own)) {
             return;
         }
-        List<String> tables = List.copyOf(
-                tablesOnlyIn(requireNonNull(shards.get(Catalog.SHARD))).keySet());
+        List<String> tables = List.copyOf(leftOutCatalog().tablesOnlyHere().keySet());
         if (!tables.isEmpty() && (termsBeforeGoingBack.containsKey(Catalog.SHARD) || mayHaveGoneOn(own))) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
@@ -309,8 +302,7 @@ final class ReplicaDisposer {
                 && before != succession.term()
                 && Eras.isDated(succession.term())
                 && (replica.shard() == Catalog.SHARD
-                        ? tablesOnlyIn(requireNonNull(shards.get(Catalog.SHARD)))
-                                .isEmpty()
+                        ? leftOutCatalog().tablesOnlyHere().isEmpty()
                         : succession.hasLastKept(replica.lastTerm()));
     }
 
@@ -329,49 +321,11 @@ final class ReplicaDisposer {
         if (shard == null) {
             return Stamps.NONE;
         }
-        return shard.id() == Catalog.SHARD
-                ? tablesOnlyIn(shard).values().stream().reduce(lastSafeguardOnlyIn(shard), Math::max)
-                : shard.lastLoggedChange();
+        return shard.id() == Catalog.SHARD ? leftOutCatalog().lastChangeOnlyHere() : shard.lastLoggedChange();
     }
 
-    /** Returns the stamp of a catalog's last change of a token or the settings that the present one lacks, such as a revocation. */
-    private long lastSafeguardOnlyIn(Shard leftOut) {
-        long shared = sharedWith(leftOut);
-        return Stream.of(Schema.TOKEN, Schema.SETTINGS)
-                .flatMap(kind -> leftOut.loggedRegisters(kind.prefix()).stream())
-                .filter(register -> register.stamp() > shared)
-                .filter(register -> !catalog.factAt(register.key()).value().equals(register.value()))
-                .mapToLong(Register::stamp)
-                .reduce(Stamps.NONE, Math::max);
-    }
-
-    /** Returns the safe point of the recovery that left a catalog out. Those of earlier ones are below its charter, which each writes anew. */
-    private long sharedWith(Shard leftOut) {
-        long begun = leftOut.loggedRegisters(Schema.CHARTER.prefix()).stream()
-                .mapToLong(Register::stamp)
-                .reduce(Stamps.NONE, Math::max);
-        return catalog.recoveries().stream()
-                .filter(recovery -> recovery.shard() == Catalog.SHARD && recovery.stamp() >= begun)
-                .mapToLong(Catalog.Recovery::stamp)
-                .min()
-                .orElse(Stamps.NONE);
-    }
-
-    /** Returns, by name, the stamps of a catalog's tables that the present one lacks. Their changes are lost with it, in every shard. */
-    private Map<String, Long> tablesOnlyIn(Shard leftOut) {
-        Map<String, Long> stamps = new TreeMap<>();
-        for (Register register : leftOut.loggedRegisters(Schema.FEED.prefix())) {
-            Fact fact = new Fact(register.key(), register.stamp(), requireNonNull(register.value()));
-            if (fact.isRemoved()) {
-                continue;
-            }
-            Feed feed = Records.decode(Schema.FEED.type(), fact.value()).feed();
-            Feed present = catalog.feed(feed.id());
-            if (feed.isTable() && (present == null || present.identity() != feed.identity())) {
-                stamps.merge(feed.name(), register.stamp(), Math::max);
-            }
-        }
-        return stamps;
+    private LeftOutCatalog leftOutCatalog() {
+        return new LeftOutCatalog(requireNonNull(shards.get(Catalog.SHARD)), catalog);
     }
 
     /** Without a leader, most of the others will do: they may need this node's vote to elect one. */

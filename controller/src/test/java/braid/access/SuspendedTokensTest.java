@@ -20,12 +20,15 @@ import braid.testing.World;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog that may have lost a revocation serves no token until an operator vouches for it. */
 final class SuspendedTokensTest {
@@ -141,6 +144,29 @@ final class SuspendedTokensTest {
         world.await(admin.admin().recoverAll());
 
         assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 11})
+    void nodesThatTookARevocationBesideARecoveryStopHoweverLongAgo(int minutes) throws IOException {
+        kill(0);
+        world.runFor(Duration.ofSeconds(11));
+        kill(1, 2);
+        start(0);
+        world.runFor(Duration.ofSeconds(4));
+        world.await(admin.admin().recoverAll());
+        kill(0);
+        start(1, 2);
+        world.runFor(Duration.ofSeconds(5));
+        world.await(connect(first).tokens().revoke("leaver"));
+        world.runFor(Duration.ofMinutes(minutes));
+        List<Throwable> stops = new ArrayList<>();
+        IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
+
+        start(0);
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("history of the catalog"));
     }
 
     /** Returns the name of the file that accepts tokens, as the status gives it. */
