@@ -11,9 +11,10 @@ db.executescript("""
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
 if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
     db.execute("alter table rows add sent default 0")
-begun = {topic for topic, in db.execute("select topic from topics")}
-if begun and begun != set(topics):
-    sys.exit(f"{file} has followed the migrations of only {sorted(begun)}. Name just those, and give others another file.")
+followed = dict(db.execute("select topic, columns is not null or emptied from topics"))
+if any(followed.values()) and (added := set(topics) - set(followed)):
+    sys.exit(f"{file} may have passed over a migration of {added.pop()}. Give that table another file.")
+db.executemany("delete from topics where topic = ?", [(topic,) for topic in set(followed) - set(topics)])
 db.executemany("insert or ignore into topics (topic) values (?)", [(topic,) for topic in topics])
 db.commit()
 

@@ -243,7 +243,7 @@ class DebeziumTest extends Peers {
     }
 
     @Test
-    void copyRefusesATableThatOthersInheritFromAndATableThatItWasBegunWithout() throws Exception {
+    void copyRefusesATableThatOthersInheritFrom() throws Exception {
         postgres.execute("""
                 create table orders (id int primary key); create table old_orders () inherits (orders);
                 insert into orders values (1)""");
@@ -254,6 +254,14 @@ class DebeziumTest extends Peers {
         Program replica = startReplica();
         await("the copy's error", () -> !replica.process().isAlive());
         assertThat(replica.output()).contains("inherit from it");
+    }
+
+    @Test
+    void copyRefusesATableThatItWasBegunWithoutButForgetsAMistypedOne() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+        Program mistyped = startReplica("shop.public.odrers");
+        await("the first error", () -> !mistyped.process().isAlive());
+        startCopying().kill();
 
         Program wider = startReplica(ORDERS, VISITS);
         await("the wider copy's error", () -> !wider.process().isAlive());
