@@ -83,3 +83,4 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `RepeatedCountsTest`, `LostReadersTest`, `RestoredGroupsTest`, `PageEndTest`, `DebeziumTest`, `MirrorMakerTest` | Shared set-ups, and more inputs. | No | Yes, or stricter |
 | `RestoreTest`, Kafka's `RecoveryTest`, and the known issues of a rollback and of the file `moved` | They accept a move by the command, and the last became `MovedFolderTest`. | Outdated. [The file means nothing now](bugs/moved-file-in-a-backup.md). | Stricter. A copy without times is noticed too. |
 | The known issue of a start in the future, and `SimHttpReader` | A refusal will do, if the clocks have shown that time before a shift. | Outdated. [No answer is surely right](bugs/overshoot-hid-rightly-dated-changes.md). | Yes for changes. The error is new. |
+| `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group of 900 KB takes the room. | Outdated. [Only Kafka groups count](bugs/workers-waited-after-a-resize.md) against a Kafka group's growth. | Its assertions are the same. Not yet reviewed. |
