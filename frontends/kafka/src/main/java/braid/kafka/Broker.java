@@ -31,6 +31,7 @@ final class Broker {
 
     final MemoryBudget budget;
     final Lookups lookups;
+    final Inflow inflow;
     final ByteBufAllocator allocator;
     final Callers<Caller> callers;
 
@@ -48,6 +49,7 @@ final class Broker {
         this.own = new Caller(context, context.ownToken(), "");
         this.callers = new Callers<>(context, (token, owner) -> new Caller(context, token, owner));
         this.lookups = new Lookups(budget);
+        this.inflow = new Inflow(budget);
         this.startedAt = loop.nowMicros();
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own.client, context.nodeId());

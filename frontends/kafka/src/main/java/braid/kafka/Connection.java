@@ -10,10 +10,12 @@ import braid.model.ErrorCode;
 import braid.server.Errand;
 import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -50,8 +52,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** How often a connection that waits for memory looks again. */
     private static final long RECHECK_MILLIS = 20;
 
+    /** How long an evicted producer may go on sending, so that it comes to read its answers rather than a reset. */
+    private static final long LINGER_SECONDS = 5;
+
     /** As at a Kafka broker. A proxy can keep a connection alive whose client is long gone. */
     private static final int IDLE_SECONDS = 600;
+
+    private static final String NEEDED = ", and others needed the memory";
 
     private static final class Exchange {
         final Head head;
@@ -95,6 +102,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final MemoryBudget.Share unanswered;
 
     private final MemoryBudget.Share remembered;
+    private final Inflow.Lane lane;
 
     /** The table and token of its last write. A request is admitted before it is read, so that stands for the next. */
     private volatile String account = "";
@@ -103,6 +111,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private Runnable closeListener = () -> {};
     private boolean advancing;
     private boolean awaitingMemory;
+
+    /** Whether its next request can start without the client's help. The time that this takes is no stall. */
+    private volatile boolean waitsForNode = true;
+
+    /** Why it is to be closed once the writes that have started are answered. */
+    private @Nullable String evictedFor;
 
     /** Whether a request was discarded, after which no later one may take effect. */
     private volatile boolean refused;
@@ -128,14 +142,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"))
                 .chargedTo(channel);
-        this.remembered = budget.newShare(channel.eventLoop(), () -> evict("it had asked for many partitions"))
+        this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions"))
                 .chargedTo(channel);
         this.frames = new FrameReader(unfinished, REQUEST_BYTES);
+        this.lane = broker.inflow.new Lane(frames);
+        channel.config().setRecvByteBufAllocator(lane.limit(channel.config().getRecvByteBufAllocator()));
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
         channel.pipeline()
-                .addLast(new OutputMeter(budget, channel, () -> evict("it did not take its reply")))
+                .addLast(new OutputMeter(budget, channel, () -> cutOff("it did not take its reply")))
                 .addLast(new IdleStateHandler(0, 0, IDLE_SECONDS), this);
         channel.closeFuture().addListener(closed -> {
             frames.discard();
@@ -222,8 +238,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         boolean any = false;
         handover.onBytes(input.readableBytes());
+        lane.onBytes(input.readableBytes());
         try {
             for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
+                lane.onWhole();
                 backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
                 unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
                 ByteBuffer request = ByteBuffer.wrap(frame);
@@ -266,21 +284,35 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Under pressure each client gets one request at a time, and a large one waits in its socket. None is refused. */
     private void readIfRoom() {
-        long backlog = backlogBytes.get();
         int arriving = frames.declaredLength();
-        boolean room = backlog == 0
-                ? arriving <= MemoryBudget.SMALL_BYTES || budget.admitsInTurn(account, arriving)
-                : backlog < BACKLOG_BYTES && !budget.isCrowded() && budget.admitsInTurn(account, backlog + arriving);
+        boolean room = lane.isInTurn() || hasRoomFor(arriving);
+        if (!room && waitsForNode && !lane.hasLostTurn()) {
+            unfinished.onProgress();
+            unanswered.onProgress();
+        }
         channel.config().setAutoRead(room);
         handover.onReading(room, arriving > 0);
-        if (!room && !recheckScheduled && isOpen()) {
+        if ((!room || lane.isInTurn()) && !recheckScheduled && isOpen()) {
             recheckScheduled = true;
             Runnable recheck = () -> {
                 recheckScheduled = false;
+                lane.look();
                 readIfRoom();
             };
             var unused = channel.eventLoop().schedule(recheck, RECHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    private boolean hasRoomFor(int arriving) {
+        long backlog = backlogBytes.get();
+        if (backlog == 0) {
+            return arriving <= MemoryBudget.SMALL_BYTES
+                    || (budget.admitsInTurn(account, arriving) && lane.admits(account));
+        }
+        return backlog < BACKLOG_BYTES
+                && !budget.isCrowded()
+                && !broker.inflow.isFull()
+                && budget.admitsInTurn(account, backlog + arriving);
     }
 
     /** Counts memory of the present write, and returns what gives it back. */
@@ -290,16 +322,58 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return () -> budget.addWork(charged, -bytes);
     }
 
+    /** Frees what has not started. A write that has is answered first, or its producer would send it again. */
     private void evict(String why) {
+        refuseMore();
+        frames.discard();
+        unfinished.close();
+        broker.loop.execute(() -> {
+            evictedFor = why;
+            advance();
+        });
+    }
+
+    private void closeIfEvicted() {
+        String why = evictedFor;
+        if (why == null) {
+            return;
+        }
+        boolean mayBeParked = !started.isEmpty() && !isWriting();
+        if (!awaitsAnswersToWrites || mayBeParked) {
+            evictedFor = null;
+            cutOff(why);
+        } else if (started.isEmpty()) {
+            evictedFor = null;
+            hangUp(why + NEEDED, this::closeAfterReplies);
+        }
+    }
+
+    private void closeAfterReplies() {
+        var unused = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
+            var unusedEnd = ((DuplexChannel) channel).shutdownOutput();
+        });
+        var unusedToo = channel.eventLoop().schedule(() -> Sockets.closeNow(channel), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void cutOff(String why) {
         discardWaiting();
-        hangUp(why + ", and others needed the memory", () -> Sockets.closeNow(channel));
+        hangUp(why + NEEDED, () -> Sockets.closeNow(channel));
     }
 
     private void discardWaiting() {
+        refuseMore();
+        broker.loop.execute(handover::end);
+    }
+
+    private void refuseMore() {
         refused = true;
         waiting.clear();
         unanswered.close();
-        broker.loop.execute(handover::end);
+        lane.end();
+    }
+
+    private boolean isWriting() {
+        return !started.isEmpty() && started.getLast().head.key() == Apis.PRODUCE;
     }
 
     private void onClosed() {
@@ -331,8 +405,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 start(next);
                 sendReplies();
             }
+            waitsForNode = channel.isWritable() && (started.isEmpty() || isWriting());
+            if (!waitsForNode && isOpen()) {
+                lane.endTurn();
+            }
+            closeIfEvicted();
             if (!isOpen() && waiting.isEmpty()) {
                 unanswered.close();
+                lane.end();
                 if (started.isEmpty()) {
                     handover.end();
                 }
@@ -373,6 +453,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void start(ByteBuffer frame) {
+        lane.onStarted(frame.capacity());
         Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
         started.add(exchange);
         remembered.onProgress();

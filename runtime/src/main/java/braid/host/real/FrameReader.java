@@ -47,6 +47,11 @@ public final class FrameReader {
         return lengthRead == LENGTH_BYTES ? length : 0;
     }
 
+    /** Returns how much has come of the frame that is arriving. */
+    public int arrivedBytes() {
+        return unfinished.size();
+    }
+
     /** Frees the unfinished frame. Nothing may be read afterwards. */
     public void discard() {
         unfinished.clear();

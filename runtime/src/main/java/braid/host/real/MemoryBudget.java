@@ -226,7 +226,11 @@ public final class MemoryBudget {
      * for writes that wait and are never refused, and so leaves room for small requests.
      */
     public boolean admitsInTurn(String account, long requestBytes) {
-        return admits(requestBytes) || (workByAccount.heldBy(account) == 0 && work.get() < limit / 8 * 3);
+        return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit / 8 * 3);
+    }
+
+    public boolean hasWorkOf(String account) {
+        return workByAccount.heldBy(account) != 0;
     }
 
     /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
