@@ -64,12 +64,6 @@ record StopCheck(History history, Verdict verdict) {
             // A search fails if anything that was saved from then on is gone, whatever timestamp it showed.
             next = log.countSavedBefore(Long.parseLong(opened.from()));
         }
-        if (stream.kind() == Stream.Kind.STREAM && !opened.role().getsEverything()) {
-            // A later change of a partition that has since left the stream counts too.
-            Log whole = history.log(Stream.WHOLE);
-            next = next == 0 ? 0 : whole.indexOf(log.idAt(next - 1)) + 1;
-            log = whole;
-        }
         return next < log.size()
                 && history.mayHaveExpired(log.idAt(next), at + (opened.role() == Role.GROUP ? CHECKPOINT_MILLIS : 0));
     }

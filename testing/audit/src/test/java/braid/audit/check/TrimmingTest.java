@@ -4,9 +4,11 @@ import static braid.audit.record.Event.Stream.WHOLE;
 
 import braid.audit.check.TestingRecord.Change;
 import braid.audit.record.Event.Finished;
+import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Health;
 import braid.audit.record.Event.Retained;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stream;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,21 @@ final class TrimmingTest {
     @Test
     void aCursorAfterTheLastOldChangeExpires() {
         expire(Role.RESUMED, OLD.cursor());
+        record.assertBreaks(Promise.EXPIRY);
+    }
+
+    @Test
+    void aStreamsCursorExpiresForAnotherStreamsChange() {
+        Stream own = Stream.ofFeed(0);
+        record.events.removeIf(event -> event instanceof Got got
+                && got.stream().equals(own)
+                && got.content().equals(OLD.content()));
+        record.open(0, "reference of the other", Role.REFERENCE, "");
+        record.deliver("reference of the other", Stream.ofFeed(1), OLD);
+        record.assertBreaks();
+
+        record.open(NOW, "reader", Role.RESUMED, OLDEST.cursor());
+        record.stop(NOW, "reader", own, EXPIRED);
         record.assertBreaks(Promise.EXPIRY);
     }
 
