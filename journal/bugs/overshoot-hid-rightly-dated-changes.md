@@ -21,3 +21,4 @@ Kafka's search asks for the first record with such a timestamp, and so need not 
 That costs each search one more question to the partition's shards.
 
 **Test.** `WrongClocksTest.clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated` and `lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince`. `aStartInTheFutureIsRefusedIfTheClocksHaveShownItsTime` and `aKafkaSearchForATimeThatTheClocksHaveShownAndNoRecordHasFindsNone`.
+A review saw two cases of the second fail with an age from stamps.

@@ -112,7 +112,7 @@ final class Team {
                 GroupOptions.of(name, Rig.FEED).startingAt(Start.earliest()).workerName(worker.host.name());
         worker.source = rig.world.await(
                 worker.client.joinAsync(wishes.apply(ownCursors ? options.ownCursors(worker) : options)));
-        worker.source.onReady(worker::drain);
+        worker.source.onReady(rig.world.watched(worker.host.name(), worker::drain));
         return worker;
     }
 

@@ -143,6 +143,17 @@ public final class World {
         }
     }
 
+    /** Makes whatever a callback throws fail the run. The client library catches it, and only ends its reader. */
+    public Runnable watched(String who, Runnable callback) {
+        return () -> {
+            try {
+                callback.run();
+            } catch (RuntimeException | AssertionError thrown) {
+                fail(who, thrown);
+            }
+        };
+    }
+
     void record(long fact) {
         fingerprint = (fingerprint + fact) * 0x9E3779B97F4A7C15L + 1;
     }

@@ -178,7 +178,7 @@ final class SimReader {
             declareStart.accept(readingOf(start.stream()));
             onCursor(start);
         }
-        opened.onReady(this::drain);
+        opened.onReady(cluster.world.watched("a reader", this::drain));
     }
 
     private void drain() {

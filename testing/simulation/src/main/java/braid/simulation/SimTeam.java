@@ -135,7 +135,7 @@ final class SimTeam {
                     client.joinAsync(options),
                     joined -> {
                         member = joined;
-                        joined.onReady(this::drain);
+                        joined.onReady(cluster.world.watched(host.name(), this::drain));
                     },
                     refusal -> {
                         if (refusal.isRetryable()) {

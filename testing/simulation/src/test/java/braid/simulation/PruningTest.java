@@ -215,11 +215,11 @@ class PruningTest extends Story {
         GroupOptions options = GroupOptions.of("search", "changes").startingAt(Start.earliest());
         SimHost host = cluster.newHost("worker");
         GroupWorker worker = world.await(cluster.client(host).joinAsync(options.streams(0)));
-        worker.onReady(() -> {
+        worker.onReady(world.watched(host.name(), () -> {
             for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
                 assertThat(batch.isEmpty()).isTrue();
             }
-        });
+        }));
         world.await(move(visitor, 3));
         pruneAll();
         host.crash();

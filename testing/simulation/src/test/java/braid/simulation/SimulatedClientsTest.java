@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.model.Limits;
 import braid.model.Table;
@@ -9,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The simulation's own clients must not stall where a real one would go on, or the cluster gets the blame. */
+/** The simulation's own clients must not stall where a real one would go on, or the cluster gets the blame. Nor may they hide a wrong answer. */
 final class SimulatedClientsTest extends Story {
     private static final int CLIENTS = 20;
 
@@ -34,6 +37,22 @@ final class SimulatedClientsTest extends Story {
         pass(10);
 
         assertThat(producers).anyMatch(producer -> !producer.failed.isEmpty()).allMatch(SimKafkaProducer::isDone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeThatNoSimulatedWriterSentFailsTheRun(boolean inATeam) {
+        start(3, 1, 20, 1);
+        if (inATeam) {
+            new SimTeam(cluster, "team", changes, false).addWorker(options -> options);
+        } else {
+            reader().open();
+        }
+        pass(1);
+
+        var unused = cluster.operator.writer().put("orders", "a", "0:stray");
+
+        assertThatThrownBy(() -> pass(1)).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -100,7 +100,7 @@ final class Stopwatch {
             Futures.whenDone(
                     host.loop(),
                     client.openReader(all),
-                    reader -> reader.onReady(() -> drain(reader)),
+                    reader -> reader.onReady(story.world.watched(host.name(), () -> drain(reader))),
                     host.loop()::fail);
         }
 
