@@ -343,7 +343,7 @@ class WrongClocksTest extends Story {
                 .isBetween(now().minusSeconds(30), now());
         pass(40);
         assertThat(readToEnd(reader().afterStamp(missed.position().stamp() - 1)).failure())
-                .hasMessageContainingAll("Cannot read on from " + thisYear, " from " + thisYear);
+                .hasMessageMatching("Cannot read on from " + thisYear + ".* from " + thisYear + ".*");
         followerOf(0).host.kill();
         cluster.nodes.stream()
                 .filter(SimNode::isRunning)
