@@ -2,7 +2,7 @@
 
 Every test, checker or promise that was changed after it failed, or whose input or assertions changed with the fixes of 0.5.0. Changes that only follow a new
 signature are left out. The reviewer, a model that wrote none of these changes, judged each from its diff and from today's code. Unless a row says so, it did not run
-the earlier form. What it put back is marked **Restored**, and has had no second review.
+the earlier form. What it put back is marked **Restored**. Another model has [reviewed those again](#second-review).
 
 | Test or promise | The change | Was the earlier form wrong? | As strict now? |
 | --- | --- | --- | --- |
@@ -84,3 +84,22 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `RestoreTest`, Kafka's `RecoveryTest`, and the known issues of a rollback and of the file `moved` | They accept a move by the command, and the last became `MovedFolderTest`. | Outdated. [The file means nothing now](bugs/moved-file-in-a-backup.md). | Stricter. A copy without times is noticed too. |
 | The known issue of a start in the future, and `SimHttpReader` | A refusal will do, if the clocks have shown that time before a shift. | Outdated. [No answer is surely right](bugs/overshoot-hid-rightly-dated-changes.md). | Yes for changes. The error is new. |
 | `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group of 900 KB takes the room. | Outdated. [Only Kafka groups count](bugs/workers-waited-after-a-resize.md) against a Kafka group's growth. | Its assertions are the same. Not yet reviewed. |
+
+## Second review
+
+This reviewer wrote none of the changes below, and compared each with the form before it. What it changed itself is marked **Tightened**, and has had no further review.
+
+| Test | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- |
+| `Relocation` | In part. It never let the new process stop, but [both stop](../docs/replication.md#one-process-for-each-node) if peers have admitted different ones. Letting the old one live was wrong too. | Yes. The old one must stop. The new one may only with `CONFLICT`, if the peer shares no shard with it and has not heard of it, and must then heal after a restart. |
+| The audit's `broad` | No | In its nodes, values, rate, readers and seeds. **Not in its verdict:** the expiry of the reader of pages is a known issue there. The reviewer did not run it. |
+| `TwoHistoriesTest.twoOfThemHearOfIt…`, `SecondClusterTest`'s drained founders, and the two known issues of kafkajs | No | Yes. Each is word for word what was deleted. |
+| The simulation's old disk | No | Yes. Rollbacks are about half as frequent as in 0.4.0, and copies take the other half. |
+| `ManagementTest` | Outdated. A new group's revision is no longer 1. | Yes. It also compares the whole record. |
+| `TopicsTest` | Outdated. One fast clock no longer reaches a stamp. | Stricter. It asserts its premise. |
+| `NativeSecurityTest`'s walk over a node's files | Yes. It threw if a file was renamed meanwhile. | Yes. It skips only a file that is gone, as before, and now asserts that it read some. |
+| `HiddenFeedsTest`'s walk over all kinds of request | It is new, and `RightsTest` keeps its own. | Yes. Each kind must get `FORBIDDEN` or be in an exact list. It tries one sample of each, with empty lists, and one token. |
+| The simulation's excuse for any dropped hand-off | Outdated, since [streams keep theirs](bugs/cursor-expired-with-nothing-missed.md). | It was not. **Tightened:** more must be dropped than the manual says a stream keeps. `HistoryTest` has both sides of that limit. |
+| The audit's `mayExpire` | Outdated, since trims have notes. | It was not: any later change of the whole feed excused a stream's cursor. **Tightened** to the stream's own, with a case in `TrimmingTest`. `retention` passed once, on three nodes with a load of 1,000. |
+| The simulation's checks of the library's readers and workers | No, until the library began to catch what callbacks throw. | They were [swallowed](bugs/checks-swallowed-by-callbacks.md). **Tightened.** |
+| `OldRecoveriesTest`'s way back, and `UnevenTrimsTest`'s raise | Each passed with a part of its fix undone. | **Tightened** by a last assertion. |

@@ -20,6 +20,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
+| [checks-swallowed-by-callbacks](checks-swallowed-by-callbacks.md) | The simulation did not fail on wrong answers that a library's reader got |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
 | [clock-ahead-saved-a-batch-twice](clock-ahead-saved-a-batch-twice.md) | After a recovery, a Kafka producer saved a batch twice if its clock was ahead |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
