@@ -9,6 +9,7 @@ import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.Line;
+import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -45,7 +46,11 @@ final class Membership {
             return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
                     .setErrorMessage("Braid has no transactions."));
         }
-        return call.broker().directory.refresh().thenApply(brokers -> {
+        // With a coordinator, librdkafka asks for metadata, and gives that up for minutes if its token is suspended.
+        CompletableFuture<?> served = call.broker().context.isSecured()
+                ? call.caller().client.call(new FindBrokers())
+                : completedFuture(null);
+        return served.thenCompose(yes -> call.broker().directory.refresh()).thenApply(brokers -> {
             var coordinator = Directory.coordinatorOf(brokers, call.request().key());
             Address address = Address.parse(coordinator.address());
             return reply.setNodeId(coordinator.node()).setHost(address.host()).setPort(address.port());

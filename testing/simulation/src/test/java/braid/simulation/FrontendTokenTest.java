@@ -11,52 +11,94 @@ import braid.model.Token;
 import braid.node.Node;
 import braid.testing.SimHost;
 import braid.testing.World;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The Kafka frontend of a secured node reads with a token that only its own node knows. */
+/** The Kafka frontend of a secured node has a token of its own, which only that node knows, and which is never suspended. */
 final class FrontendTokenTest {
     private final World world = new World(1);
     private final String first = Secrets.newToken();
+    private final SimHost host = world.host("client");
+    private final SimKafkaClient consumer = new SimKafkaClient(null, host); // It needs a cluster only to choose nodes.
+    private final BraidClient admin = BraidClient.builder()
+            .servers(SimNode.addressOf(1))
+            .token(first)
+            .loop(host.loop(), host.network())
+            .build();
 
-    @Test
-    void aConsumerIsNotCalledUnauthorizedWhileTheFrontendsNodeIsSlowToAnswer() throws IOException {
+    @BeforeEach
+    void startCluster() throws IOException {
         for (int node = 0; node < 3; node++) {
             start(node);
         }
-        SimHost host = world.host("client");
-        BraidClient admin = BraidClient.builder()
-                .servers(SimNode.addressOf(1))
-                .token(first)
-                .loop(host.loop(), host.network())
-                .build();
         world.await(admin.admin().awaitReady());
+    }
+
+    /** librdkafka would go on to ask for the topics' metadata, and after a few failures not again for five minutes. */
+    @Test
+    void aSuspendedTokenIsNamedNoCoordinator() throws IOException {
+        List<SimHost> nodes = List.of(world.host("node0"), world.host("node1"), world.host("node2"));
+        world.runFor(Duration.ofSeconds(2));
+        nodes.forEach(SimHost::kill);
+        for (int node = 0; node < 3; node++) {
+            nodes.get(node).disk().copyIn(nodes.get(node).disk().copy());
+            nodes.get(node).restart();
+            start(node);
+        }
+        world.runFor(Duration.ofSeconds(10));
+        Matcher file = Pattern.compile("accept-tokens-\\w+")
+                .matcher(world.await(admin.admin().status()).problems().toString());
+        assertThat(file.find()).isTrue();
+        logIn();
+
+        var find = new FindCoordinatorRequestData().setKey("group");
+        var answer = consumer.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(answer).isNotDone();
+
+        try (var names = nodes.get(0).disk().create(file.group())) {
+            names.write(0, Bytes.utf8("*"));
+        }
+        assertThat(world.await(answer).errorCode()).isZero();
+    }
+
+    @Test
+    void aConsumerIsNotCalledUnauthorizedWhileTheFrontendsNodeIsSlowToAnswer() {
         for (String table : List.of("orders", "wages")) {
             world.await(admin.admin().createTable(table, 1));
             world.await(admin.writer().put(table, "key", "value"));
         }
-        SimKafkaClient consumer = new SimKafkaClient(null, host); // It needs a cluster only to choose nodes.
-        var login = new SaslAuthenticateRequestData().setAuthBytes(("\0any\0" + first).getBytes(UTF_8));
-        world.await(consumer.call(SimNode.kafkaAddressOf(0), login, 1, SaslAuthenticateResponseData.class));
-        assertGetsItsRecord(consumer, "orders");
+        logIn();
+        assertGetsItsRecord("orders");
 
         keepFrontendFromItsNode();
         world.runFor(Duration.ofSeconds(4)); // A client that has lost a node asks for the others' addresses.
         keepFrontendFromItsNode();
         world.runFor(Duration.ofMillis(800));
 
-        assertGetsItsRecord(consumer, "wages");
+        assertGetsItsRecord("wages");
+    }
+
+    private void logIn() {
+        var login = new SaslAuthenticateRequestData().setAuthBytes(("\0any\0" + first).getBytes(UTF_8));
+        world.await(consumer.call(SimNode.kafkaAddressOf(0), login, 1, SaslAuthenticateResponseData.class));
     }
 
     private void keepFrontendFromItsNode() {
@@ -67,13 +109,13 @@ final class FrontendTokenTest {
                         from.equals("node0") && to.equals(from) ? Math.max(0, until - world.nowMicros()) : 0));
     }
 
-    private void assertGetsItsRecord(SimKafkaClient consumer, String topic) {
-        PartitionData answer = fetch(consumer, topic);
+    private void assertGetsItsRecord(String topic) {
+        PartitionData answer = fetch(topic);
         assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.NONE);
         assertThat(FetchResponse.recordsOrFail(answer).records()).hasSize(1);
     }
 
-    private PartitionData fetch(SimKafkaClient consumer, String topic) {
+    private PartitionData fetch(String topic) {
         var partition = new FetchPartition().setPartitionMaxBytes(1 << 20);
         var request = new FetchRequestData()
                 .setMinBytes(1)
@@ -100,9 +142,9 @@ final class FrontendTokenTest {
                 SimNode.kafkaAddressOf(id),
                 NodeConfig.Policy.DEFAULT,
                 NodeConfig.Tuning.DEFAULT);
-        SimHost host = world.host("node" + id);
+        SimHost machine = world.host("node" + id);
         String own = Secrets.newToken();
-        Node node = Node.start(host, config, Security.of(Token.hashOf(first), Token.hashOf(own)));
-        SimFrontends.open(host, SimFrontends.sharedOf(host, node, own));
+        Node node = Node.start(machine, config, Security.of(Token.hashOf(first), Token.hashOf(own)));
+        SimFrontends.open(machine, SimFrontends.sharedOf(machine, node, own));
     }
 }
