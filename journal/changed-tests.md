@@ -84,6 +84,7 @@ the earlier form. What it put back is marked **Restored**. Another model has [re
 | `RestoreTest`, Kafka's `RecoveryTest`, and the known issues of a rollback and of the file `moved` | They accept a move by the command, and the last became `MovedFolderTest`. | Outdated. [The file means nothing now](bugs/moved-file-in-a-backup.md). | Stricter. A copy without times is noticed too. |
 | The known issue of a start in the future, and `SimHttpReader` | A refusal will do, if the clocks have shown that time before a shift. | Outdated. [No answer is surely right](bugs/overshoot-hid-rightly-dated-changes.md). | Yes for changes. The error is new. |
 | `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group of 900 KB takes the room. | Outdated. [Only Kafka groups count](bugs/workers-waited-after-a-resize.md) against a Kafka group's growth. | Its assertions are the same. Not yet reviewed. |
+| `KafkaStartsTest`'s two tests of a topic that an old member adds | They expect the oldest kept record, and no longer no offset. | Yes: it [skipped records](bugs/added-topic-skipped-kept-records.md) that the manual promises. | Not reviewed: its author wrote this row. Both still expect exact offsets, and fail without the fix. |
 
 ## Second review
 
