@@ -62,13 +62,27 @@ final class LagMeter {
     private @Nullable StreamShares shares;
 
     LagMeter(NodeContext context) {
-        this(context, context.leaders()::call, null);
+        this(context, waitingOnceForEachShard(context), null);
     }
 
     LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable LagMeter previous) {
         this.oldestAfterBefore = previous == null ? new HashMap<>() : previous.oldestAfter;
         this.context = context;
         this.counter = counter;
+    }
+
+    /** A shard that has not answered is not asked again, or every step would wait for it anew. */
+    private static Function<Count, CompletableFuture<Counted>> waitingOnceForEachShard(NodeContext context) {
+        Map<Integer, BraidException> silent = new HashMap<>();
+        return count -> silent.containsKey(count.shard())
+                ? CompletableFuture.failedFuture(silent.get(count.shard()))
+                : context.leaders().call(count).whenComplete((counted, error) -> {
+                    if (error != null
+                            && Futures.cause(error) instanceof BraidException why
+                            && why.code().isRetryable()) {
+                        silent.put(count.shard(), why);
+                    }
+                });
     }
 
     CompletableFuture<GroupStatus> measure(GroupStatus status) {
