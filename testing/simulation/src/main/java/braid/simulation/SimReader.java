@@ -46,6 +46,7 @@ final class SimReader {
     private Consumer<Reading> declareStart;
     private boolean firstLayout;
     private @Nullable SimNode pinnedTo;
+    private String pinnedAddress = "";
     private @Nullable Reader reader;
     private @Nullable BraidException failure;
     private int limit = Integer.MAX_VALUE;
@@ -95,7 +96,8 @@ final class SimReader {
 
     SimReader via(SimNode node) {
         pinnedTo = node;
-        options.via(node.address());
+        pinnedAddress = node.address();
+        options.via(pinnedAddress);
         return this;
     }
 
@@ -159,7 +161,7 @@ final class SimReader {
     boolean isCaughtUp() {
         Feed now = cluster.feed(feed.id());
         return closed
-                || (pinnedTo != null && pinnedTo.leaving)
+                || (pinnedTo != null && (pinnedTo.leaving || !pinnedTo.address().equals(pinnedAddress)))
                 || (reader != null && readings.values().stream().allMatch(reading -> reading.isCaughtUp(now)));
     }
 
