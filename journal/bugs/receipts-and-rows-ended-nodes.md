@@ -14,6 +14,9 @@ windows wait for the disk pauses applying, for 5 s at a time, once the node has 
 
 The first flood now ran to 388 writers, with at most 120 MB alive after a full collection. The second had no full collection and no election.
 
+A tester then found that the small receipts of 2,200 finished HTTP writers, which are never stripped, filled the room, and that library writers got `WRITER_FORGOTTEN` at a kill.
+Only receipts that may be stripped now count.
+
 **Cost.** A block has one more field, of 2 or 3 bytes. Floods of tiny changes make smaller windows. With 12 shards on 256 MB, a shard keeps 1.2 MB of
 receipts, which is 400,000 to a million numbers; with 1 GB it keeps the million up to about 20 replicas a node. Beyond that a wide batch's retry is answered from history (HTTP)
 or with `WRITER_FORGOTTEN` (the library), as it was beyond a million.

@@ -83,9 +83,13 @@ final class ProducerStates {
         limit(Receipts::numbers, MAX_NUMBERS);
     }
 
-    /** Drops receipts if they take more memory than this. Called at the same entries, and with the same size, on every replica. */
+    /** Drops receipts if those that may be dropped take more memory than this. Called at the same entries, and with the same size, on every replica. */
     void limitReceiptsTo(long bytes) {
-        limit(Receipts::bytes, bytes);
+        limit(receipts -> exceedsShare(receipts) ? receipts.bytes() : 0, bytes);
+    }
+
+    private static boolean exceedsShare(Receipts receipts) {
+        return receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS;
     }
 
     private void limit(ToIntFunction<Receipts> measure, long most) {
@@ -97,7 +101,7 @@ final class ProducerStates {
             return;
         }
         for (ProducerSession session : leastUsedFirst()) {
-            if (total > most && session.receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS) {
+            if (total > most && exceedsShare(session.receipts)) {
                 total -= measure.applyAsInt(session.receipts);
                 session.receipts.strip();
                 total += measure.applyAsInt(session.receipts);

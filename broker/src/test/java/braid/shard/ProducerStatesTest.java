@@ -137,6 +137,19 @@ class ProducerStatesTest {
     }
 
     @Test
+    void smallReceiptsThatAreAlwaysKeptTakeNoRoomFromAWriterAtWork() {
+        for (int session = 1; session <= 2000; session++) {
+            save(batch(session, 0, 1), session, LongStream.range(0, 80).toArray());
+        }
+        long[] sequences = LongStream.range(0, 3000).toArray();
+        save(batch(5000, 0, 1), 5000, sequences);
+
+        sessions.limitReceiptsTo(100_000);
+
+        assertThat(offer(batch(5000, 0, 1), 5001).sequences()).isEqualTo(sequences);
+    }
+
+    @Test
     void receiptsKeepToTheRoomThatTheLogGivesThem() {
         long[] sequences = LongStream.range(0, 3000).map(i -> 100_000 + i).toArray();
         save(batch(1, 0, 1), 1, new long[] {7});

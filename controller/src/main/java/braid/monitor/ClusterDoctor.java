@@ -134,8 +134,9 @@ final class ClusterDoctor {
                         + " node drain " + node + "'. 'braid cluster set --retention-size' prevents this.");
     }
 
+    /** A slow node can miss a survey, and then also counts as down. */
     private void examineSlow(Slow slow) {
-        if (status.nodes().stream().anyMatch(node -> node.id() == slow.node() && node.up())) {
+        if (status.nodes().stream().anyMatch(node -> node.id() == slow.node())) {
             add(
                     WARNING,
                     Ailment.NODE_SLOW,
