@@ -3,6 +3,7 @@
 Every test, checker or promise that was changed after it failed, or whose input or assertions changed with the fixes of 0.5.0. Changes that only follow a new
 signature are left out. The reviewer, a model that wrote none of these changes, judged each from its diff and from today's code. Unless a row says so, it did not run
 the earlier form. What it put back is marked **Restored**. Another model has [reviewed those again](#second-review).
+The five rows that the [third review](#third-review) repeats were written by the changes' authors, and its verdict is the one that counts.
 
 | Test or promise | The change | Was the earlier form wrong? | As strict now? |
 | --- | --- | --- | --- |
@@ -83,12 +84,12 @@ the earlier form. What it put back is marked **Restored**. Another model has [re
 | `RepeatedCountsTest`, `LostReadersTest`, `RestoredGroupsTest`, `PageEndTest`, `DebeziumTest`, `MirrorMakerTest` | Shared set-ups, and more inputs. | No | Yes, or stricter |
 | `RestoreTest`, Kafka's `RecoveryTest`, and the known issues of a rollback and of the file `moved` | They accept a move by the command, and the last became `MovedFolderTest`. | Outdated. [The file means nothing now](bugs/moved-file-in-a-backup.md). | Stricter. A copy without times is noticed too. |
 | The known issue of a start in the future, and `SimHttpReader` | A refusal will do, if the clocks have shown that time before a shift. | Outdated. [No answer is surely right](bugs/overshoot-hid-rightly-dated-changes.md). | Yes for changes. The error is new. |
-| `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group of 900 KB takes the room. | Outdated. [Only Kafka groups count](bugs/workers-waited-after-a-resize.md) against a Kafka group's growth. | Its assertions are the same. Not yet reviewed. |
-| `KafkaStartsTest`'s two tests of a topic that an old member adds | They expect the oldest kept record, and no longer no offset. | Yes: it [skipped records](bugs/added-topic-skipped-kept-records.md) that the manual promises. | Not reviewed: its author wrote this row. Both still expect exact offsets, and fail without the fix. |
+| `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group of 900 KB takes the room. | Outdated. [Only Kafka groups count](bugs/workers-waited-after-a-resize.md) against a Kafka group's growth. | Its assertions are the same. See the [third review](#third-review). |
+| `KafkaStartsTest`'s two tests of a topic that an old member adds | They expect the oldest kept record, and no longer no offset. | Yes: it [skipped records](bugs/added-topic-skipped-kept-records.md) that the manual promises. | Both still expect exact offsets, and fail without the fix. |
 
 ## Second review
 
-This reviewer wrote none of the changes below, and compared each with the form before it. What it changed itself is marked **Tightened**, and has had no further review.
+This reviewer wrote none of the changes below, and compared each with the form before it. What it changed itself is marked **Tightened**, and is in the [third review](#third-review).
 
 | Test | Was the earlier form wrong? | As strict now? |
 | --- | --- | --- |
@@ -104,3 +105,27 @@ This reviewer wrote none of the changes below, and compared each with the form b
 | The audit's `mayExpire` | Outdated, since trims have notes. | It was not: any later change of the whole feed excused a stream's cursor. **Tightened** to the stream's own, with a case in `TrimmingTest`. `retention` passed once, on three nodes with a load of 1,000. |
 | The simulation's checks of the library's readers and workers | No, until the library began to catch what callbacks throw. | They were [swallowed](bugs/checks-swallowed-by-callbacks.md). **Tightened.** |
 | `OldRecoveriesTest`'s way back, and `UnevenTrimsTest`'s raise | Each passed with a part of its fix undone. | **Tightened** by a last assertion. |
+
+## Third review
+
+A third model, which wrote none of these changes, judged each from its diff and from today's code. It ran none of them.
+
+| Test | The change | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- | --- |
+| `KafkaProducersTest`, the busy producers | They give librdkafka's name, after five cases failed. | Not for the earlier product. It demanded that a nameless client write again by its seventh batch, which [the fix](bugs/clock-ahead-saved-a-batch-twice.md) gave up so that nothing is saved twice. | Yes for librdkafka: the assertions, seeds and path through the product are the same. **No for any other client,** which may now fail five batches for each node. `UnknownProducersTest` demands that exact count, but not under load. |
+| The simulation's random Kafka producers | None. They give no name. | No | In their checks. **Not in what they reach:** they now take the path of Java's client after a loss, which they never did. No random run takes librdkafka's any more. |
+| `SimHttpReader` | It accepts `CONFLICT` for a start by time, if the clocks showed that time or a later one before a shift. | Outdated. [That error is now the answer](bugs/overshoot-hid-rightly-dated-changes.md) to some starts in the future. | **Looser than the product's rule.** It does not ask that the time is over 10 s ahead of any node's clock, so it would excuse a refused start in the past too. `WrongClocksTest` has such starts, through the library. Runs without a shift are as strict as before. |
+| `SimReader.isCaughtUp` | After a random run failed, a reader need not catch up if `via` ties it to an address that its node has left. | Yes. `via` names addresses, and promises to read only through them, so it demanded what the library must not do. | Yes for all that is promised. What such a reader got is still checked, and one whose node moves and keeps its address must still catch up. |
+| The known issue of a start in the future | It became a test that demands `CONFLICT`. | In part. It demanded no changes, which is wrong if the clocks are behind. | Yes. It demands the error of a reader, a join and a seek, and no error for a time that was never shown, or once it has come. |
+| `braid.group.MemoryTest.aGroupCannotGrowMuchBeyondTheRoom` | A second Kafka group takes the room. | Outdated. It demanded the refusal that [kept a Kafka group from rejoining](bugs/workers-waited-after-a-resize.md). | Yes for Kafka groups. **No for the others:** their limit of a tenth is now a branch of its own, and no case of that class reaches its refusal. |
+| `KafkaStartsTest`, two added topics | They demand offset 1, where they demanded none. | Yes. They demanded [the skip](bugs/added-topic-skipped-kept-records.md). | Yes. Both are exact. |
+| `RestoreTest` | A move is accepted by `Anchor.acceptMove`. The backup has both that and the old file. | Outdated | Yes, with the same assertions. |
+| Kafka's `RecoveryTest`, and the known issue of a rollback | The command stands for the file, in the set-up only. | Outdated | Yes |
+| The known issue of the file `moved`, and `SimDisk`'s first birth of a file | They were removed. | Outdated. The product reads neither. | Yes. `MovedFolderTest` copies without times and demands the restore, and `RestoreTest` the refusal of the lost offset. |
+| `DebeziumTest.killConnectWithItsPosition` | If the kill has cut Connect's file short, the test puts back a copy from just before it. | Probably. It demanded a replay where Connect may take a snapshot. [The cut was not seen](bugs/connect-lost-its-position-in-a-test.md), so the failure may have another cause. | Yes. The kill and the assertions are the same, a whole file is left alone, and the first kill still tests a start without a position. |
+| `Reading` | An idle cursor may expire only behind more hand-offs than a stream keeps. | Too loose | Stricter. Its limits are the manual's, and `HistoryTest` has both sides. |
+| `StopCheck` | Another stream's change no longer excuses an expiry. | Too loose | Stricter. It only removes an excuse. |
+| The callbacks of `SimReader`, `SimTeam`, `Stopwatch`, `PruningTest` and the controller's `Team` | What they throw fails the run. | Yes. [Their checks were swallowed](bugs/checks-swallowed-by-callbacks.md). | Stricter. Two callbacks stay unwatched, in `PruningTest.work` and `Ward`, and neither has a check. |
+| `OldRecoveriesTest`'s way back | It forgets the first stops, waits 20 s, and demands that there is no other. | Too loose | Stricter. The first stops are asserted before they are forgotten. |
+| `UnevenTrimsTest`, `WrongClocksTest`'s expiry, `GroupCommandTest` | A restart, the year of both times, and one more phrase. | Too loose, or outdated | Stricter |
+| `HttpCutTest`, `LostGroupsTest`, `FrontendTokenTest`, `SimFrontends`, `SimKafkaClient`, `SimKafkaProducer`, `Rig` | Helpers are shared or take one more argument. | No | Yes. Earlier callers get what they got. |
