@@ -14,8 +14,10 @@ All runs are from an otherwise idle virtual machine with 32 cores, which held ev
 | Beside that, with the later fixes (d0d817cb) | 36.4, 36.6, 37.1 | 6.37, 6.58, 6.68 | 24.1, 23.7, 25.3 | 2.82, 2.78, 2.88 |
 | 0.4.0, on a third | 51.2, 35.8, 37.6 | 7.60, 6.12, 6.77 | 25.6, 24.4, 24.1 | 2.94, 2.91, 2.76 |
 | Beside that, with still later fixes (a5183037) | 37.9, 37.9, 36.9 | 6.81, 6.87, 6.48 | 24.8, 25.3, 25.2 | 2.80, 2.93, 2.93 |
+| 0.4.0, on a fourth | 35.6, 36.4, 35.6 | 6.13, 6.19, 6.01 | 23.4, 22.9, 23.7 | 2.69, 2.67, 2.74 |
+| Beside that, with nearly all fixes (8f2d23eb) | 36.1, 36.1, 37.1 | 6.41, 6.38, 6.62 | 25.5, 25.2, 24.4 | 2.90, 2.86, 2.83 |
 
-Each median lies within 0.4.0's own range, though the last pair's is wide: its host kept the first run waiting. Without that run, 0.4.0 is about 1 ms and 0.3 cores lower. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
+In the last pair, the fixes cost 0.5 ms and 5% more server cores on 48 nodes, and 1.8 ms and 6% on three. In the earlier pairs each median lay within 0.4.0's own range, though the third's is wide: its host kept the first run waiting. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
 
 ## Bounds that had been broken
 

@@ -9,6 +9,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
+| [added-topic-skipped-kept-records](added-topic-skipped-kept-records.md) | A Kafka consumer that added a topic skipped its kept records if one had expired |
 | [aiokafka-hangs-in-stop](aiokafka-hangs-in-stop.md) | An aiokafka group stood still after faults, with no error |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
@@ -28,9 +29,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [commit-hid-why-a-worker-ended](commit-hid-why-a-worker-ended.md) | A commit said FENCED when the worker had ended for another reason |
 | [commit-to-a-lost-group](commit-to-a-lost-group.md) | A commit to a group that a restore had lost got NOT_FOUND |
+| [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
+| [coordinator-for-a-suspended-token](coordinator-for-a-suspended-token.md) | A librdkafka group that started while tokens were suspended stood still afterwards |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
+| [copy-wrong-for-five-more-sources](copy-wrong-for-five-more-sources.md) | The Debezium copy ran on with wrong rows in five more cases |
 | [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |
 | [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
@@ -45,6 +49,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [debezium-migrations](debezium-migrations.md) | The Debezium recipe's copy was silently wrong after a shift of keys or a migration |
 | [debezium-nulls-and-snapshots](debezium-nulls-and-snapshots.md) | The Debezium recipe saved defaults for NULL, and kept deleted rows |
 | [doctor-missed-a-lost-checkpoint](doctor-missed-a-lost-checkpoint.md) | The doctor did not name a group that was stuck on a lost checkpoint |
+| [doctor-never-saw-wide-groups](doctor-never-saw-wide-groups.md) | `braid doctor` did not get to see 75 wide groups |
 | [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
@@ -60,14 +65,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
+| [flood-evicted-plain-producers](flood-evicted-plain-producers.md) | A flood of plain Kafka producers was evicted, and saved twice |
 | [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
 | [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
 | [foreign-address-ended-clients](foreign-address-ended-clients.md) | Another cluster at a moved node's old address ended library clients |
 | [forgotten-producers-retry-saved-twice](forgotten-producers-retry-saved-twice.md) | A forgotten Kafka producer's first batch was saved twice |
+| [frontend-token-left-its-node](frontend-token-left-its-node.md) | A Kafka consumer with a valid token got `TOPIC_AUTHORIZATION_FAILED` when a node was slow |
 | [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
+| [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
@@ -82,6 +90,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
+| [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
@@ -89,10 +98,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
-| [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded (partly open) |
-| [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good (partly open) |
+| [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
+| [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
+| [lag-of-a-prefix-feed-caused-elections](lag-of-a-prefix-feed-caused-elections.md) | `group show` on a feed of many prefixes and streams caused elections |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
 | [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
@@ -104,8 +114,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [late-http-order](late-http-order.md) | A late HTTP request dropped a feed that had been made anew |
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
 | [later-catalog-discarded](later-catalog-discarded.md) | A catalog that went on after its recovery was discarded, and a table with it |
+| [left-out-revocation-discarded](left-out-revocation-discarded.md) | A left-out catalog was discarded with a revocation and a longer retention |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
+| [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
@@ -118,6 +130,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [message-for-another-node](message-for-another-node.md) | A node took in messages that were meant for another at its address |
 | [migration-not-noticed](migration-not-noticed.md) | The Debezium recipe's copy was wrong after a change of precision or of an enum |
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
+| [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
@@ -145,6 +158,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
+| [preview-vouched-for-ended-era](preview-vouched-for-ended-era.md) | A preview ruled out a loss by two logs that had been left out |
 | [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
@@ -152,6 +166,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [readers-of-a-flood-expired](readers-of-a-flood-expired.md) | Readers of a flood fell behind until they expired |
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
+| [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
@@ -161,6 +176,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [reset-to-latest-skipped](reset-to-latest-skipped.md) | A Kafka group that kafkajs had reset to the latest skipped later records |
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
 | [resize-stopped-groups](resize-stopped-groups.md) | After a resize, groups that found no room stood still |
+| [restart-backdated-changes](restart-backdated-changes.md) | After a restart, changes were dated before the outage |
 | [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stopped shards |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
 | [restart-deleted-writes-after-a-recovery](restart-deleted-writes-after-a-recovery.md) | A restart made given-up nodes delete the writes that they had taken after a recovery |
@@ -171,6 +187,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [restore-kept-an-unshared-tail](restore-kept-an-unshared-tail.md) | After a restore, a lost Kafka offset was accepted if the backup held uncommitted entries |
 | [restore-of-some-shards-passed-a-stream](restore-of-some-shards-passed-a-stream.md) | A restore of some shards did not stop a stream that had given them away |
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
+| [retrying-http-writer-starves](retrying-http-writer-starves.md) | An HTTP writer that retries can be refused again and again |
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
 | [reused-name-was-not-dense](reused-name-was-not-dense.md) | A feed with a reused name seemed to hold 10^15 records |
@@ -179,6 +196,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
+| [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
@@ -218,11 +236,16 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
+| [way-back-deleted-a-table](way-back-deleted-a-table.md) | Going back to a left-out history deleted its table |
 | [way-back-deleted-what-it-kept](way-back-deleted-what-it-kept.md) | The manual's way back for some shards deleted the history that it was to keep |
 | [way-back-emptied-other-shards](way-back-emptied-other-shards.md) | The manual's way back to another history destroyed the other shards |
 | [way-back-safe-point-too-late](way-back-safe-point-too-late.md) | After the way back to an ended history, a Kafka consumer skipped kept records and kept lost ones |
+| [way-back-told-nobody](way-back-told-nobody.md) | After the way back for a whole cluster, a Kafka group went on unaware |
+| [way-back-under-old-ids](way-back-under-old-ids.md) | Going back gave a table of 0.4.0 another table's changes |
+| [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
+| [workers-waited-after-a-resize](workers-waited-after-a-resize.md) | After a resize without room, workers waited with no error |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
 | [write-only-token-joined-a-group](write-only-token-joined-a-group.md) | A write-only token joined its owner's live Kafka group |
 | [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
