@@ -13,6 +13,6 @@ All six then joined, and were told of the restore.
 
 **Cost.** In a secured cluster, one more call to the frontend's node for each such request.
 
-**Left.** An outage that begins between the two requests has the same effect on librdkafka.
+**Left.** An outage that begins between the two requests has the same effect on librdkafka. That is [still open](kafka-group-stands-still-after-suspension.md).
 
 **Test.** `FrontendTokenTest.aSuspendedTokenIsNamedNoCoordinator`.

@@ -8,7 +8,8 @@ _clients = []  # None is ever closed: that can hang once it has been refused.
 
 
 def _client(kind, cluster, settings):
-    _clients.append(kind({'bootstrap.servers': cluster.kafka(), 'log_level': 0, **{name.replace('_', '.'): value for name, value in settings.items()}}))
+    dotted = {name if callable(value) else name.replace('_', '.'): value for name, value in settings.items()}
+    _clients.append(kind({'bootstrap.servers': cluster.kafka(), 'log_level': 0, **dotted}))
     return _clients[-1]
 
 

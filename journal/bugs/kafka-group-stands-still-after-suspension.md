@@ -1,0 +1,22 @@
+# A librdkafka group that subscribed during an outage stands still afterwards
+
+**Found by** a test of what [an earlier fix](coordinator-for-a-suspended-token.md) left. It is still open.
+
+**How it showed.** Twelve consumers on librdkafka 2.0.2, each a group, knew their coordinators. Two of three nodes then failed. Those that stood still were in the state `wait-metadata`.
+
+| The outage, of 30 to 50 s | They subscribed | Stood still 20 to 30 s after it |
+| --- | --- | --- |
+| A kill, a forced recovery and a suspended token | Right after the kill | 9, in each of two runs |
+| The same | After the recovery, which had closed their connections | 0 |
+| The same, with `topic.metadata.refresh.interval.ms=10000` | Right after the kill | 0 |
+| A pause, in a secured cluster | Right after the pause began | 1 |
+| A pause, or a kill and a restart, without security | Likewise | 0 |
+
+All rows but the first are single runs of each outage. Left alone, the groups of the first row all had their records about five minutes after they were made.
+
+**Cause.** It is in the client. Before it joins, it asks for its topics' metadata, and gives that request up after a few closed connections. A stalled consumer's log showed that it later got the topic's metadata several times,
+for requests that it made on connecting, and its coordinator too. None of that made it join. Its periodic refresh does. It was not tried on Apache Kafka.
+
+**Fix.** None was tried. The request is lost with each connection that closes, and a forced recovery closes them. The manual names the setting.
+
+**Test.** The known issue `kafka-group-stands-still-after-suspension`.
