@@ -129,3 +129,22 @@ A third model, which wrote none of these changes, judged each from its diff and 
 | `OldRecoveriesTest`'s way back | It forgets the first stops, waits 20 s, and demands that there is no other. | Too loose | Stricter. The first stops are asserted before they are forgotten. |
 | `UnevenTrimsTest`, `WrongClocksTest`'s expiry, `GroupCommandTest` | A restart, the year of both times, and one more phrase. | Too loose, or outdated | Stricter |
 | `HttpCutTest`, `LostGroupsTest`, `FrontendTokenTest`, `SimFrontends`, `SimKafkaClient`, `SimKafkaProducer`, `Rig` | Helpers are shared or take one more argument. | No | Yes. Earlier callers get what they got. |
+
+## The round's scripts
+
+The round began with a script for each known bug, which fails while its bug shows. These eight were thought to be wrong. A model that wrote none of the
+product's changes ran each, and replaced six. Each script as it now is fails on 0.4.0, and passes on 0.5.0 with its trigger and without.
+For the four of `connectors`, what makes the difference is the manual, not the code.
+
+| Script | Why it failed | What the replacement demands | As strict? |
+| --- | --- | --- | --- |
+| `connectors/05` | It gave MirrorMaker the settings of 0.4.0's manual. With those, a topic with its own retention [still stalls the mirror](bugs/one-topic-stopped-a-mirror.md). | With the lines of the release's manual, all records of both topics are copied. | Stricter in its check, which left out the second topic. **The promise is weaker** by one more setting, with which 0.4.0 passes too. |
+| `connectors/11` | It used MirrorMaker's defaults, with which a mirror from a former target still fails at its start. | With the manual's setting for that case, it runs and copies all. | Yes in its check. **The promise is weaker:** the defaults no longer do, and 0.4.0 passes with that setting too. |
+| `connectors/15` | It used the defaults of Kafka's producer and broker, which still refuse a value of 1 MiB with its headers. | With the manual's two limits, that value arrives whole, and so does a later record. | Stricter in its check, which compares the value. **The promise is weaker,** in the same way. |
+| `connectors/08` | The manual no longer turns changelogs off, so the join is refused, and the script waited for results. | A join that is built as the manual says matches every row. Or each instance exits with the reason and no result, and the manual says that it will. | Yes against a silent wrong answer. **No for a join that works:** that promise is withdrawn, and [the bug is open](bugs/streams-without-changelogs.md). |
+| `kafka/16` | It ignored a consumer's errors, so it waited for ever behind [the new one](bugs/kafka-earliest-skips-kept-changes.md). | The consumer gets every kept key, or the error and no record. After the error, a feed with a stream for each shard gives exactly those keys. The trim must have happened, and the control may get no error. | Yes against a silent skip, and it compares keys, not counts. **Looser in that an error will do.** |
+| `record/01` | It read each stream across a move to learn where a key is, and `tail` now [stops at a hand-off](bugs/tail-passed-a-hand-off.md). | The same, with `--pass-hand-offs`. Those reads must succeed. | Yes. The reads under test and their check are unchanged. |
+| `library/14`, `library/15` | Neither is wrong. Both passed here, and why they had failed is not known. | They are unchanged. | Yes |
+
+The testers' recorder was outdated too. Its checker now takes a jump of Kafka's offsets by any multiple of 10<sup>7</sup>, and the mark of the first layout in the cursor
+of a reader that asked for that layout.
