@@ -10,6 +10,7 @@
 
 **Cost.** A consumer that has run for longer than the retention gets all the kept records of any topic that it adds, even with `auto.offset.reset=latest`. Nothing shows whether the topic once had older ones.
 
-**Left.** Where `retention.size` has cut kept records off, no offset leads to them all, and `auto.offset.reset` decides.
+**Under a limit of size.** Where `retention.size` has cut kept records off, no offset leads to them all, and the simulation shows that the group is given none. That is the manual's rule, and no bug:
+`latest` starts at the end, as it does on Kafka, and `earliest` gets the error.
 
 **Test.** `KafkaStartsTest.memberThatIsOlderThanTheRetentionCanAddATopic` and `memberThatHasWaitedForLongerThanTheRetentionGetsItsTopic`, which expected no offset before.

@@ -11,6 +11,7 @@ A database that fences by epochs refused the rightful worker.
 
 **Cost.** None.
 
-**Left.** Nothing in a backup knows of later grants, so epochs rise across a restore only if the clocks have not been set back behind those.
+**Left.** Nothing in a backup knows of later grants, so epochs rise across a restore only if the clocks have not been set back behind those. That is **open**.
+The known issue is `KnownIssuesTest.aGrantAfterARestoreHasAHigherEpochThoughTheClocksWentBack`, which passes with right clocks.
 
 **Test.** `RestoredGroupsTest.aGrantAfterARestoreHasAHigherEpochThanAllBefore`.

@@ -14,6 +14,7 @@ node's clock out if the two agree at any moment of its trip.
 
 **Cost.** The first writes after a start may wait for one more round trip. A clock that is ahead by less than a reading's trip is believed.
 
-**Left.** Entries without changes do not wait. A node whose neighbours have all fallen silent before the first reading does not either, since a shard's only voter would wait for ever.
+A node whose neighbours had all fallen silent before the first reading did not wait at first, and [dated changes as wrongly](silent-neighbours-backdated-changes.md).
+Entries without changes still do not wait. They give no change its time.
 
 **Test.** `RestartTimesTest`.

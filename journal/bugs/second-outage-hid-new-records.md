@@ -10,6 +10,8 @@
 
 **Cost.** A new group that rebalances during the outage in which it first joined waits too, if the partition has records.
 
-**Left.** In its first generation a group is still told that it has no offset, so that it can read the other partitions. It asks just after its join, while the first outage lasts.
+**Left.** In its first generation a group is still told that it has no offset, so that it can read the other partitions. It normally asks just after its join, while the first outage lasts.
+One that first asks in a second outage is told the same, and skips the record. That is **open**: the surviving replica's stamps cannot tell the two cases apart, and to refuse in both would stall every new group beside an outage.
+The known issue is `KnownIssuesTest.aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing`, which passes with right clocks.
 
 **Test.** `KafkaStartsTest.norDoesItIfItIsDownAgainWhenTheGroupReturns`.

@@ -15,6 +15,7 @@ the first history then named a record of the second, an HTTP writer went on unaw
 **Cost.** Offsets after such a recovery are no longer 10<sup>15</sup> plus the position. A checkpoint has one field more, and two messages have. A worker's id has 54 characters
 instead of 16, and a writer's has 72 instead of 52. A writer from before another shard's recovery takes one more request to its own node for each write.
 
-**Left.** An idempotent Kafka producer's id has only the count; what it is told in this case was not tested.
+**Kafka producers.** An idempotent one's id has only the count. In a partition that it has written to, its sequence number shows the loss: it is refused as out of order for 10 s, and then told.
+Its first batch in another partition is not checked against the lost history.
 
 **Tests.** `RepeatedCountsTest`, and `LostFactsTest.aShardGivesBackTheLostRecordsOfOthersWhichItsClientsHaveCounted`.

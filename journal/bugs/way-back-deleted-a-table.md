@@ -10,4 +10,8 @@
 
 **Cost.** The refusal comes with `--force`, not in the preview. Such a table is kept only by the way back for a whole cluster.
 
+**Only tables need this guard.** A recovery from a left-out log always counts as a loss, so a revocation that it drops leaves all tokens suspended
+(`SuspendedTokensTest.norDoesARecoveryOfTheCatalogFromThoseNodesServeTheToken`), and nothing is trimmed until the retention is given again (`WayBackTest.goingBackLosesThatRetentionAndSoTrimsNothing`).
+Groups are kept in the shards, and come back with them (`goingBackKeepsAGroupThatOnlyTheyHave`). A feed that only that log has must be made again.
+
 **Test.** `WayBackTest.aRecoveryOfTheCatalogDeletesNoTableOfTheirs`, which failed without the fix.

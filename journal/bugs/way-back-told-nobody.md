@@ -10,4 +10,6 @@
 
 **Cost.** Tokens are suspended and trims wait, as after any restore.
 
+**On a full disk.** A node that cannot make the file `restored` does not start, and says that its disk is full. With room it records the restore (`WayBackTest.theWayBackWaitsForRoomToRecordItself`).
+
 **Test.** `WayBackTest.theWayBackForAWholeClusterIsRecordedAsARestore`, which failed without the fix.

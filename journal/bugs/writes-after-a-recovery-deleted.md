@@ -14,7 +14,8 @@ The message no longer names nodes of its own side as holders of the other histor
 
 A replica with fewer voters also stopped its node needlessly if the other history was between two leaders just then. The voters are now read from any log of that history.
 
-**What is left.** Only clocks say that a change is later. If the old side's are behind by more than it ran on, its changes pass for given up.
+**What is left.** Only clocks say that a change is later. If the old side's are behind by more than it ran on, its changes pass for given up, and are deleted. That is **open**.
+Its logs look the same whether it wrote before the recovery or after, so only stopping every returning node would rule it out. The known issue is `KnownIssuesTest.aWriteOfGivenUpNodesIsKeptThoughTheirClocksAreBehind`, which passes with right clocks.
 
 **Cost.** If its stamps were ahead of the survivor's clock, a returning node stops though it has nothing new, and needs `accept-recovery`. The simulation's
 operator gives that only in runs with such clocks.

@@ -204,7 +204,7 @@ public final class Shard implements StateMachine {
         if (!replica.isLeader()) {
             return CompletableFuture.failedFuture(shards.leading.notLeader(id()));
         }
-        BraidException undated = hasChanges(command) ? shards.leading.clock.obstacle() : null;
+        BraidException undated = hasChanges(command) ? shards.leading.clock.obstacle(replica) : null;
         return undated == null ? proposer.propose(command) : CompletableFuture.failedFuture(undated);
     }
 
@@ -261,7 +261,7 @@ public final class Shard implements StateMachine {
         if (awaitsIntakes) {
             throw awaitingIntakes();
         }
-        BraidException undated = shards.leading.clock.obstacle();
+        BraidException undated = shards.leading.clock.obstacle(replica);
         if (undated != null) {
             throw undated;
         }

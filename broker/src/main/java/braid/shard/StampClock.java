@@ -4,6 +4,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.replication.Replica;
 import braid.shard.ShardProtocol.ClockRead;
 import braid.shard.ShardProtocol.ReadClock;
 import java.util.Map;
@@ -53,18 +54,24 @@ final class StampClock {
         return context.beat().micros() - doubtedMicros();
     }
 
-    /** Returns why no change may be stamped yet, or null. It would get the time of the last entry from before the start. */
+    /**
+     * Returns why no change may be stamped yet, or null. It would get the time of the last entry from before the start. A
+     * shard's only voter cannot wait for neighbours that have all fallen silent, and believes its clock as if it had heard none.
+     */
     @Nullable
-    BraidException obstacle() {
-        return isUnset()
-                        && doubtedMicros() > 0
-                        && heardAtMicros.keySet().stream().anyMatch(this::isAlive)
-                ? new BraidException(
-                        ErrorCode.UNAVAILABLE,
-                        "Node " + context.self()
-                                + " has just started, and has yet to compare its clock with another's.",
-                        10)
-                : null;
+    BraidException obstacle(Replica leader) {
+        if (!isUnset() || doubtedMicros() == 0) {
+            return null;
+        }
+        if (leader.members().hasMajority(node -> node == context.self())
+                && heardAtMicros.keySet().stream().noneMatch(this::isAlive)) {
+            confirmed = ownReading();
+            return null;
+        }
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "Node " + context.self() + " has just started, and has yet to compare its clock with another's.",
+                10);
     }
 
     /** Notes a node with which this one shares a shard. It is heard before it can have voted. */

@@ -2,6 +2,7 @@ package braid.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Disk;
 import braid.host.tls.Secrets;
@@ -167,6 +168,38 @@ final class SuspendedTokensTest {
         world.runFor(Duration.ofSeconds(10));
 
         assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("history of the catalog"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesARecoveryOfTheCatalogFromThoseNodesServeTheToken(boolean goingBack) throws IOException {
+        kill(0);
+        world.runFor(Duration.ofSeconds(11));
+        kill(1, 2);
+        start(0);
+        world.runFor(Duration.ofSeconds(4));
+        world.await(admin.admin().recoverAll());
+        write(world, "db0", fileToWrite(world, admin), "*");
+        assertThat(outcomeFor(leaver)).isEqualTo(SERVED);
+        kill(0);
+        start(1, 2);
+        world.runFor(Duration.ofSeconds(5));
+        world.await(connect(first).tokens().revoke("leaver"));
+        List<Throwable> stops = new ArrayList<>();
+        IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
+        start(0);
+        world.runUntil(() -> stops.size() == 2);
+        kill(0);
+        for (int node : goingBack ? List.of(1, 2) : List.<Integer>of()) {
+            host(node).restart();
+            host(node).disk().create("go-back").close();
+        }
+        start(1, 2);
+        world.runFor(Duration.ofSeconds(5));
+
+        world.await(connect(first).admin().recover(Catalog.SHARD));
+
+        assertThat(outcomeFor(leaver)).contains("suspended");
     }
 
     /** Returns the name of the file that accepts tokens, as the status gives it. */

@@ -1,13 +1,20 @@
 package braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
+import braid.client.Start;
+import braid.host.Disk;
+import braid.model.Cursor;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.MonitorProtocol.Diagnose;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +93,54 @@ class WayBackTest {
                 admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
 
         assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("the catalog"));
+    }
+
+    @Test
+    void goingBackLosesThatRetentionAndSoTrimsNothing() {
+        fork(() -> cluster.await(
+                admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
+        leaveFile("go-back", 0, 1);
+        restart(0, 1);
+
+        cluster.await(admin(0).recover(Catalog.SHARD));
+
+        assertThat(cluster.await(cluster.connect(0).call(new Diagnose())).findings())
+                .anyMatch(
+                        finding -> finding.cause().contains("may have undone a longer retention, so it trims nothing"));
+    }
+
+    @Test
+    void goingBackKeepsAGroupThatOnlyTheyHave() {
+        List<Cursor> theirs = new ArrayList<>();
+        fork(() -> {
+            theirs.addAll(cluster.await(cluster.connect(0).groups().checkpoints("team", "orders", Start.earliest())));
+            cluster.write("orders", "late", 100);
+        });
+        leaveFile("go-back", 0, 1);
+        restart(0, 1);
+
+        cluster.await(admin(0).recover(Catalog.SHARD));
+        IntStream.range(0, cluster.copy(0).shards()).forEach(shard -> cluster.await(admin(0).recover(shard)));
+
+        assertThat(cluster.await(cluster.connect(0).groups().checkpoints("team", "orders", null)))
+                .extracting(Cursor::position)
+                .isEqualTo(theirs.stream().map(Cursor::position).toList());
+    }
+
+    @Test
+    void theWayBackWaitsForRoomToRecordItself() throws IOException {
+        fork(this::writeLate);
+        cluster.host(0).restart();
+        cluster.host(0).disk().delete("catalog");
+        cluster.host(0).disk().syncFolder();
+        cluster.host(0).disk().fill(0);
+
+        assertThatThrownBy(() -> cluster.start(0)).hasRootCauseInstanceOf(Disk.FullException.class);
+
+        cluster.host(0).disk().makeRoom();
+        goBackWholly();
+        assertThat(cluster.readAll("orders")).hasSize(101).contains("late");
+        assertThat(cluster.copy(0).recoveries()).singleElement().matches(Catalog.Recovery::isRestore);
     }
 
     /** Ends with all nodes down, after 0 and 1 have stopped for the other history. */

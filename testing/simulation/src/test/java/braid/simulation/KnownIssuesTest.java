@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.group.Groups;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.protocol.GroupProtocol.Choice;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
@@ -15,14 +21,32 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.shard.ShardProtocol.FirstChange;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -217,6 +241,122 @@ class KnownIssuesTest extends Story {
         assertThat(flood.stream().filter(CompletableFuture::isDone).count())
                 .as(SYMPTOM)
                 .isLessThan(8);
+    }
+
+    @ExpectedToFail
+    void aWriteOfGivenUpNodesIsKeptThoughTheirClocksAreBehind() {
+        start(3, 2, 20, 1);
+        node(2).host.kill();
+        pass(11);
+        List<SimNode> givenUp = List.of(node(0), node(1));
+        givenUp.forEach(node -> node.host.kill());
+        node(2).setClockOffset(Duration.ofHours(1));
+        node(2).restart();
+        pass(5);
+        world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());
+        node(2).host.kill();
+        givenUp.forEach(SimNode::restart);
+        pass(5);
+        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "late", "value"));
+        List<Throwable> stops = new ArrayList<>();
+        givenUp.forEach(node -> node.host.onFailure(stops::add));
+
+        node(2).restart();
+        pass(20);
+
+        assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
+        assertThat(stops).as(SYMPTOM).hasSize(2);
+    }
+
+    @ExpectedToFail
+    void aGrantAfterARestoreHasAHigherEpochThoughTheClocksWentBack() {
+        start(3, 2, 20, 1);
+        world.await(cluster.operator.groups().checkpoints("team", "changes", Start.earliest()));
+        List<SimDisk.Image> backup = backUp();
+        pass(60);
+        long lost = epochOfANewWorker(1);
+
+        restore(backup, Duration.ofHours(-1));
+
+        assertThat(epochOfANewWorker(2)).as(SYMPTOM).isGreaterThan(lost);
+    }
+
+    @ExpectedToFail
+    void aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing() {
+        start(6, 2, 20, 2);
+        String group = IntStream.range(0, 100)
+                .mapToObj(i -> "team" + i)
+                .filter(name -> Groups.shardOf(name, 2) == 0)
+                .findFirst()
+                .orElseThrow();
+        List<SimNode> majority = cluster.replicasOf(1).subList(0, 2);
+        pass(1);
+        majority.forEach(node -> node.host.crash());
+        pass(3);
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
+        SimKafkaClient kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        String coordinator = joinAlone(kafka, group);
+        pass(3);
+        majority.forEach(SimNode::restart);
+        awaitHealth();
+        pass(2);
+        save(keyOfStream(1));
+        pass(1);
+        majority.forEach(node -> node.host.crash());
+        pass(3);
+
+        var topic = new OffsetFetchRequestTopic().setName("changes").setPartitionIndexes(List.of(1));
+        var fetch = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(topic));
+        var start = world.await(kafka.call(coordinator, fetch, 7, OffsetFetchResponseData.class))
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
+
+        assertThat(start)
+                .as(SYMPTOM)
+                .matches(it -> it.committedOffset() == 0 || it.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+    }
+
+    private long epochOfANewWorker(long id) {
+        Member member = new Member(id, "worker", Choice.AUTOMATIC, 600_000);
+        return world.await(cluster.operator
+                        .groups()
+                        .change(
+                                "team",
+                                ticket -> new Join("team", changes.id(), Kind.CHECKPOINTS, member, null, ticket)))
+                .grants()
+                .get(0)
+                .epoch();
+    }
+
+    /** Has a group's only member given the topic's second partition, and returns the coordinator's address. */
+    private String joinAlone(SimKafkaClient kafka, String group) {
+        var find = new FindCoordinatorRequestData().setKey(group);
+        String coordinator = SimNode.kafkaAddressOf(
+                world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class))
+                        .nodeId());
+        var join = new JoinGroupRequestData()
+                .setGroupId(group)
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+                .setSessionTimeoutMs(600_000)
+                .setRebalanceTimeoutMs(600_000);
+        var topics = ConsumerProtocol.serializeSubscription(new Subscription(List.of("changes")));
+        join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(topics)));
+        var joined = world.await(kafka.call(coordinator, join, 3, JoinGroupResponseData.class));
+        var given = ConsumerProtocol.serializeAssignment(new Assignment(List.of(new TopicPartition("changes", 1))));
+        var sync = new SyncGroupRequestData()
+                .setGroupId(group)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
+        sync.assignments()
+                .add(new SyncGroupRequestAssignment()
+                        .setMemberId(joined.memberId())
+                        .setAssignment(Utils.toArray(given)));
+        assertThat(world.await(kafka.call(coordinator, sync, 3, SyncGroupResponseData.class))
+                        .errorCode())
+                .isZero();
+        return coordinator;
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {

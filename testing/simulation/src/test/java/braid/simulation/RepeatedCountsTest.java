@@ -3,15 +3,23 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.Numbering;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +85,34 @@ final class RepeatedCountsTest extends Story {
 
         assertThat(SimHttp.errorIn(read(worker))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
         assertThat(SimHttp.errorIn(read(newWorker()))).isNull();
+    }
+
+    @Test
+    void anIdempotentKafkaProducerOfTheLostHistoryIsTold() {
+        recoverFromNodeTwo(Duration.ZERO);
+        long producer = world.await(cluster.operator.call(new NewProducer())).id();
+        assertThat(produce(producer, 0)).isNull();
+
+        recoverFromNodeZero();
+
+        ErrorCode refusal = produce(producer, 1);
+        for (int retry = 0; retry < 20 && refusal == ErrorCode.OUT_OF_ORDER; retry++) {
+            pass(1);
+            refusal = produce(producer, 1);
+        }
+        assertThat(refusal).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    private @Nullable ErrorCode produce(long producer, int sequence) {
+        ByteWriter record = new ByteWriter();
+        long now = cluster.operatorHost.loop().wallMicros() / 1000;
+        ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(0)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, now);
+        var batch = new ProducerBatch(orders.id(), 0, producer, 0, sequence, 1, record.view());
+        var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
+                .outcomes()
+                .get(0)
+                .refusal();
+        return refusal == null ? null : refusal.code();
     }
 
     private void recoverFromNodeZero() {

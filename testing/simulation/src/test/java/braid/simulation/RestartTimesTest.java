@@ -10,6 +10,7 @@ import braid.shard.ShardProtocol.ClockRead;
 import braid.simulation.check.Write;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A node that starts believes its clock only once it has compared it with another's. No clock is wrong here. */
@@ -56,6 +57,54 @@ final class RestartTimesTest extends Story {
         Instant before = now().minusSeconds(1);
 
         assertDatedSince(before, save(keyIn(0)));
+    }
+
+    @Test
+    void norDoesAPauseOfAllNodesBeforeTheFirstReading() {
+        start(3, 2, 20, 1);
+        save(keyIn(0));
+        Instant back = stopAllForAMinute();
+        startAllWithLateClockReadings();
+        SimNode leader = leaderOf(0);
+        Write write = writer.write(orders, keyIn(0), "value");
+        pass(2);
+
+        cluster.nodes.forEach(node -> node.host.pause());
+        pass(3);
+        leader.host.resume();
+        world.runFor(200_000);
+        cluster.nodes.forEach(node -> node.host.resume());
+        await(writer::isDone);
+
+        assertDatedSince(back, write);
+    }
+
+    @Test
+    void aShardsOnlyVoterGoesByItsClockIfTheNeighbourDiesBeforeItIsRead() {
+        start(3, 2, 20, 1);
+        node(0).host.crash();
+        node(1).host.crash();
+        pass(4);
+        world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());
+        pass(2);
+        Instant back = stopAllForAMinute();
+        AtomicBoolean hasAsked = new AtomicBoolean();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof ClockRead && to.equals(node(2).name())) {
+                hasAsked.set(true);
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        node(2).restart();
+        node(0).restart();
+        await(hasAsked::get);
+        node(0).host.crash();
+        pass(5);
+
+        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "key", "value"));
+
+        assertThat(changesSince(back)).hasSize(1);
     }
 
     private Instant stopAllForAMinute() {
