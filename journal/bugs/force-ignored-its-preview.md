@@ -18,6 +18,7 @@ The simulation also found a plan that its own check refused: among equal replica
 **Cost.** One more message to each node for a preview. `--force` can take up to 3 s longer.
 
 **What is left.** Nodes remember a preview in memory. One that has restarted since then takes `--force` as if there had been none. Without
-a preview, a longer stall still passes for a loss.
+a preview, a longer stall still passes for a loss. The first is **open**, since it needs a file of its own: the known issue is
+`KnownIssuesTest.aRecoveryIsHeldToItsPreviewThoughTheSurvivorHasRestarted`, which loses an acknowledged write, and passes without the restart.
 
 **Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised`, `aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview` and `aSecondPreviewLetsTheOperatorGiveUpMore`.

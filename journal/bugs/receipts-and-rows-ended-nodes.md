@@ -22,5 +22,7 @@ receipts, which is 400,000 to a million numbers; with 1 GB it keeps the million 
 or with `WRITER_FORGOTTEN` (the library), as it was beyond a million.
 
 **What is left.** Receipts of up to 100 numbers are never stripped, so 10,000 such writers can take about 4 MB a shard. Behind a disk that stays stalled, a replica still applies a window every 5 s.
+That is **open**: in the simulation, 2,000 tiny changes a second added 7 MB of rows a minute, and had not stopped at 187 MB. The pause has its limit because a full disk needs the entry that trims it.
+The known issue is `KnownIssuesTest.aNodeWhoseDiskStaysHungKeepsWithinItsHeap`. It counts rows, and no real node was run until it ended.
 
 **Test.** `TinyChangesTest`, and `ProducerStatesTest.receiptsKeepToTheRoomThatTheLogGivesThem`.

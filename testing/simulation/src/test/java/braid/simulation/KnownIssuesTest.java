@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import braid.group.Groups;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
@@ -316,6 +318,76 @@ class KnownIssuesTest extends Story {
         assertThat(start)
                 .as(SYMPTOM)
                 .matches(it -> it.committedOffset() == 0 || it.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+    }
+
+    @ExpectedToFail
+    void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
+        start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
+        cluster.createTable("quiet", 20, "");
+        cluster.nodes.forEach(node -> network.hinder(node.name(), 0, 3_000_000));
+        String value = world.noise(100_000);
+        for (int i = 0; i < 100; i++) {
+            var flood = cluster.client(cluster.newHost("flood")).writer();
+            for (int write = 0; write < 4; write++) {
+                var unused = flood.put("orders", keyIn(write % 2), value);
+            }
+        }
+        pass(5);
+
+        var small = cluster.operator.writer().put("quiet", "key", "value");
+        pass(20);
+
+        assertThat(small).as(SYMPTOM).isCompleted();
+    }
+
+    @ExpectedToFail
+    void aRecoveryIsHeldToItsPreviewThoughTheSurvivorHasRestarted() {
+        start(3, 2, 20, 1);
+        node(2).host.kill();
+        world.await(cluster.operator.writer().put("orders", "key", "value"));
+        node(0).host.kill();
+        node(1).host.kill();
+        List.of(node(1), node(2)).forEach(SimNode::restart);
+        pass(3);
+        assertThat(world.await(cluster.client(cluster.newHost("admin")).admin().previewRecovery()))
+                .isNotEmpty()
+                .allMatch(step -> step.other() != null);
+
+        node(1).host.kill();
+        node(2).restart();
+        pass(5);
+        var forced = cluster.client(cluster.newHost("admin")).admin().recoverAll();
+        await(forced::isDone);
+
+        assertThat(forced).as(SYMPTOM).isCompletedExceptionally();
+    }
+
+    @ExpectedToFail
+    void aNodeWhoseDiskStaysHungKeepsWithinItsHeap() {
+        long heap = 16 << 20;
+        start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 40_000, 1);
+        for (SimNode node : cluster.nodes) {
+            node.host.kill();
+            node.host.setHeapBytes(heap);
+            node.restart();
+        }
+        awaitHealth();
+        SimNode hung = followerOf(0);
+        hung.host.disk().setStalled(true);
+
+        for (int second = 0; second < 200; second++) {
+            for (int i = 0; i < 2_000; i++) {
+                var unused = cluster.operator.writer().put("orders", Integer.toString(second * 2_000 + i, 36), "");
+            }
+            world.await(cluster.operator.writer().flush());
+            pass(1);
+        }
+
+        assertThat(hung.node().shards().all().stream()
+                        .mapToLong(shard -> shard.logs().waitingIndexBytes())
+                        .sum())
+                .as(SYMPTOM)
+                .isLessThan(heap);
     }
 
     private long epochOfANewWorker(long id) {
