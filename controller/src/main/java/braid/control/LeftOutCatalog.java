@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
+import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -44,32 +47,41 @@ record LeftOutCatalog(Shard leftOut, CatalogCopy catalog) {
                         && leftOut.registers().get(key) == null);
     }
 
-    /** Returns the safe point of the recovery that left it out. Those of earlier ones are below its charter, which each writes anew. */
+    /** Returns the safe point of the recovery that left it out, which is the lowest of those that it has no record of. */
     private long safePoint() {
-        long begun = leftOut.loggedRegisters(Schema.CHARTER.prefix()).stream()
-                .mapToLong(Register::stamp)
-                .reduce(Stamps.NONE, Math::max);
-        return catalog.recoveries().stream()
-                .filter(recovery -> recovery.shard() == Catalog.SHARD && recovery.stamp() >= begun)
-                .mapToLong(Catalog.Recovery::stamp)
-                .min()
-                .orElse(Stamps.NONE);
+        List<Long> unknown = new ArrayList<>(safePointsOf(catalog.recoveries().stream()));
+        safePointsOf(loggedFacts(Schema.RECOVERY).stream()
+                        .map(fact -> Records.decode(Schema.RECOVERY.type(), fact.value()))
+                        .distinct()
+                        .map(Schema.Forced::recovery))
+                .forEach(unknown::remove);
+        return unknown.stream().min(Long::compare).orElse(Stamps.NONE);
+    }
+
+    private static List<Long> safePointsOf(Stream<Catalog.Recovery> recoveries) {
+        return recoveries
+                .filter(recovery -> recovery.shard() == Catalog.SHARD)
+                .map(Catalog.Recovery::stamp)
+                .toList();
     }
 
     /** Returns, by name, the stamps of its tables that the present one lacks. Their changes are lost with it, in every shard. */
     Map<String, Long> tablesOnlyHere() {
         Map<String, Long> stamps = new TreeMap<>();
-        for (Register register : leftOut.loggedRegisters(Schema.FEED.prefix())) {
-            Fact fact = new Fact(register.key(), register.stamp(), requireNonNull(register.value()));
-            if (fact.isRemoved()) {
-                continue;
-            }
+        for (Fact fact : loggedFacts(Schema.FEED)) {
             Feed feed = Records.decode(Schema.FEED.type(), fact.value()).feed();
             Feed present = catalog.feed(feed.id());
             if (feed.isTable() && (present == null || present.identity() != feed.identity())) {
-                stamps.merge(feed.name(), register.stamp(), Math::max);
+                stamps.merge(feed.name(), fact.stamp(), Math::max);
             }
         }
         return stamps;
+    }
+
+    private List<Fact> loggedFacts(Kind<?> kind) {
+        return leftOut.loggedRegisters(kind.prefix()).stream()
+                .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
+                .filter(fact -> !fact.isRemoved())
+                .toList();
     }
 }
