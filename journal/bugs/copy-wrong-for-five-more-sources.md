@@ -11,7 +11,7 @@
 | So did one under `session_replication_role = replica`. | That turns ordinary triggers off. | They are enabled always. |
 
 A second tester found two faults in the first form: a file was tied to a mistyped or dropped table, and a parent's message each second made an idle copy expire. Tables can now be
-left out, a file without rows takes any, and a parent is logged once for each start of Connect.
+left out, a file without rows takes [most](copy-without-rows-passed-a-migration.md), and a parent is logged once for each start of Connect.
 
 **Cost.** One query for each heartbeat. A renamed table needs another file.
 

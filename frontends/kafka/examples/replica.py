@@ -8,11 +8,15 @@ db = sqlite3.connect(file)
 db.executescript("""
     create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
     create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
+    create table if not exists noticed (topic primary key);
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
 if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
     db.execute("alter table rows add sent default 0")
 followed = dict(db.execute("select topic, columns is not null or emptied from topics"))
-if any(followed.values()) and (added := set(topics) - set(followed)):
+added = set(topics) - set(followed)
+if not any(followed.values()):
+    added &= {topic for topic, in db.execute("select topic from noticed")}
+if added:
     sys.exit(f"{file} may have passed over a migration of {added.pop()}. Give that table another file.")
 db.executemany("delete from topics where topic = ?", [(topic,) for topic in set(followed) - set(topics)])
 db.executemany("insert or ignore into topics (topic) values (?)", [(topic,) for topic in topics])
@@ -68,7 +72,10 @@ def stop_at_migration(prefix, logged, message):
     why = {"braid": "is gone, or now has other columns or values",
            "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
     topic = topic_of(prefix, base64.b64decode(logged["content"]).decode()) if logged["prefix"] in why else None
+    if topic:
+        db.execute("replace into noticed values (?)", (topic,))
     if topic in topics:
+        db.commit()
         # A seek moves a group only where it has an offset, and must get it past this message.
         consumer.commit(offsets=[TopicPartition(message.topic(), message.partition(), message.offset())], asynchronous=False)
         sys.exit(f"{topic} {why[logged['prefix']]}. Take a new snapshot.")
@@ -79,6 +86,7 @@ def note(prefix, notice):
     scan = notice["additional_data"]
     if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0" and notice["aggregate_type"] == "Initial Snapshot":
         table = (topic_of(prefix, scan["scanned_collection"]), notice["timestamp"])
+        db.execute("replace into noticed values (?)", table[:1])
         db.execute("delete from rows where topic = ? and sent < ?", table)
         db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
 

@@ -269,6 +269,26 @@ class DebeziumTest extends Peers {
     }
 
     @Test
+    void copyWithoutRowsRefusesATableWhoseMigrationItHasPassedOver() throws Exception {
+        postgres.execute("create table orders (id int primary key, total int); insert into orders values (1, 7)");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable("shop.notifications");
+        postgres.execute("create table visits (id int primary key)");
+        braid.await(braid.admin().createTable(VISITS, 1));
+        Program narrow = startReplica(VISITS);
+        // The second migration stops the copy, which shows that it has passed over the first.
+        postgres.execute("alter table orders alter total type int using total * 100");
+        postgres.execute("alter table visits add page text");
+        await("the narrow copy's error", () -> !narrow.process().isAlive());
+        assertThat(narrow.output()).contains(VISITS + " is gone");
+
+        Program other = startReplica(ORDERS);
+        await("the other copy's error", () -> !other.process().isAlive());
+        assertThat(other.output()).contains("another file");
+    }
+
+    @Test
     void copyStopsAtAMigrationWithoutTriggersOfATableWhoseNameNoTopicCanHave() throws Exception {
         postgres.execute("create table \"order items\" (id int primary key); insert into \"order items\" values (1)");
         startConnect(NEVER);
