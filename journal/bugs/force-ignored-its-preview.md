@@ -15,10 +15,14 @@ The audit then lost a shard on a busy machine with no preview at all: its only s
 only after it has been tried in vain for 3 s.
 The simulation also found a plan that its own check refused: among equal replicas both preferred a node, but not the same one. Now that decides only the survivor.
 
-**Cost.** One more message to each node for a preview. `--force` can take up to 3 s longer.
+Nodes first remembered a preview only in memory, so one that had restarted took `--force` as if there had been none. Now each saves it in the file `preview`
+before it answers. With a damaged file it refuses `--force` until the next preview.
 
-**What is left.** Nodes remember a preview in memory. One that has restarted since then takes `--force` as if there had been none. Without
-a preview, a longer stall still passes for a loss. The first is **open**, since it needs a file of its own: the known issue is
-`KnownIssuesTest.aRecoveryIsHeldToItsPreviewThoughTheSurvivorHasRestarted`, which loses an acknowledged write, and passes without the restart.
+**Cost.** One more message to each node for a preview, and a new file, for which the preview waits a second at most. `--force` can take up to 3 s longer.
 
-**Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised`, `aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview` and `aSecondPreviewLetsTheOperatorGiveUpMore`.
+**What is left.** A node that was down during the preview, or could not save it and has restarted, takes `--force` as if there had been none. That is **open**: if those that
+were told are down, only the operator knows of the preview, so `--force` would have to name it. The known issue is
+`KnownIssuesTest.aRecoveryIsHeldToAPreviewThatItsNodeHasMissed`. Without a preview, a longer stall still passes for a loss.
+
+**Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised`, `alsoIfTheWorseSurvivorHasRestartedSince`, `aNodeWhoseRecordOfThePreviewIsDamagedAsksForAnother`,
+`aPreviewWaitsForNoHungDisk`, `aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview` and `aSecondPreviewLetsTheOperatorGiveUpMore`.

@@ -51,6 +51,7 @@ final class ReplicaDisposer {
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
     private final Spreader spreader;
+    private final ClockLag lag;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
@@ -69,11 +70,16 @@ final class ReplicaDisposer {
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
+        this.lag = new ClockLag(context);
     }
 
     /** Blocks. */
     void start() {
         consent = takeWord(context.host().disk(), CONSENT);
+        if (consent) {
+            takeWord(context.host().disk(), ClockLag.FILE.name());
+        }
+        lag.start(lastTermLeftOutOf());
         if (takeWord(context.host().disk(), GO_BACK)) {
             replicas.shards().forEach(shard -> termsBeforeGoingBack.put(shard, presentTerm(shard)));
         }
@@ -155,7 +161,41 @@ final class ReplicaDisposer {
                                 .flatMap(shard -> catalog.replicasOf(shard).stream())
                                 .distinct()
                                 .toList()))
-                        .thenAccept(census -> dispose(due, census, fresh, wholly)));
+                        .thenCompose(census -> compareClocks(due, census)
+                                .thenAccept(compared -> dispose(compared, census, fresh, wholly))));
+    }
+
+    /** Returns the shards to decide on: none if a further recovery is heard of meanwhile. */
+    private CompletableFuture<List<Integer>> compareClocks(List<Integer> due, Census census) {
+        List<Long> terms = due.stream().map(this::presentTerm).toList();
+        long latest = lastTermLeftOutOf();
+        return (latest == 0 || consent
+                        ? CompletableFuture.completedFuture(null)
+                        : lag.measure(clocksOfRecoveries(census), latest))
+                .thenApply(measured ->
+                        terms.equals(due.stream().map(this::presentTerm).toList()) ? due : List.of());
+    }
+
+    /** Returns the survivors, whose clocks have dated the recoveries. For one that is down, the shard's other nodes stand in. */
+    private List<Integer> clocksOfRecoveries(Census census) {
+        return replicas.statuses().stream()
+                .filter(this::isLeftOut)
+                .flatMap(replica -> Succession.lastSurvivor(catalog, replica.shard())
+                        .filter(census::isUp)
+                        .map(List::of)
+                        .orElseGet(() -> catalog.replicasOf(replica.shard()))
+                        .stream())
+                .filter(census::isUp)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the highest term of a recovery that has left out one of this node's replicas, or 0. */
+    private long lastTermLeftOutOf() {
+        return replicas.statuses().stream()
+                .filter(this::isLeftOut)
+                .mapToLong(replica -> presentTerm(replica.shard()))
+                .reduce(0, Math::max);
     }
 
     private void dispose(List<Integer> due, Census census, boolean fresh, boolean wholly) {
@@ -272,9 +312,26 @@ final class ReplicaDisposer {
     }
 
     private boolean mayHaveGoneOn(ReplicaStatus leftOut) {
+        return mayHaveGoneOn(leftOut, true);
+    }
+
+    private boolean mayHaveGoneOn(ReplicaStatus leftOut, boolean withLag) {
         Succession succession = successionOf(leftOut.shard());
+        long last = lastChangeIn(leftOut);
+        boolean lags = withLag && last > surelyKeptIn(leftOut.shard());
         return succession.hasEndedUndated(leftOut.term())
-                || succession.wasOutlivedBy(leftOut.lastTerm(), lastChangeIn(leftOut), catalog.dates());
+                || succession.wasOutlivedBy(
+                        leftOut.lastTerm(), last, catalog.dates(), term -> lags ? lag.millisAt(term) : 0);
+    }
+
+    /** Returns a stamp up to which every recovery of a shard has kept its changes. Of the catalog, only lost ones are looked at. */
+    private long surelyKeptIn(int shard) {
+        return shard == Catalog.SHARD
+                ? Stamps.NONE
+                : Catalog.Recovery.concerning(List.of(shard), catalog.recoveries()).stream()
+                        .mapToLong(recovery -> recovery.keptIn(shard))
+                        .min()
+                        .orElse(Stamps.NONE);
     }
 
     /** Throws if this node's log of the catalog has a table to keep that the copy lacks. A recovery puts the copy in its place. */
@@ -369,12 +426,15 @@ final class ReplicaDisposer {
                 .distinct()
                 .sorted()
                 .toList();
+        String why = rivals.stream().anyMatch(rival -> mayHaveGoneOn(rival) && !mayHaveGoneOn(rival, false))
+                ? " Its clock was behind the survivor's, so its changes may be later than they are dated."
+                : "";
         return new BraidException(
                 ErrorCode.CONFLICT,
                 ("This node has a history of %s that a forced recovery did not know of, or that may have gone on after it,"
                                 + " and the cluster now has another, on nodes %s. Both may have acknowledged writes, and this"
-                                + " node's is kept. To give it up, create an empty file named %s in the data folder and start the node. To go back to it,"
+                                + " node's is kept.%s To give it up, create an empty file named %s in the data folder and start the node. To go back to it,"
                                 + " see 'Two histories' in docs/nodes.md.")
-                        .formatted(Words.shards(shards), holders, CONSENT));
+                        .formatted(Words.shards(shards), holders, why, CONSENT));
     }
 }

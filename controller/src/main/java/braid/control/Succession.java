@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
@@ -87,12 +88,14 @@ record Succession(List<Step> steps) {
     /**
      * Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. Its
      * log took no part in later shifts of the dates.
+     *
+     * @param lagMillis for a term of a recovery, by how much the change's clock may have been behind the survivor's
      */
-    boolean wasOutlivedBy(long term, long stamp, Dates dates) {
+    boolean wasOutlivedBy(long term, long stamp, Dates dates, LongUnaryOperator lagMillis) {
         return endOf(term)
                 .filter(step -> Eras.isDated(step.term)
                         && Stamps.toMillis(stamp) - Math.min(step.leadMillis, dates.leadAt(stamp))
-                                > Eras.begunByMillis(step.term))
+                                > Eras.begunByMillis(step.term) - lagMillis.applyAsLong(step.term))
                 .isPresent();
     }
 

@@ -322,6 +322,101 @@ class TwoHistoriesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyKeepThemThoughTheirClocksAreBehindAndOnceTheseAreSetRight(boolean survivorIsAhead) {
+        begin(3);
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.kill(1, 2);
+        if (survivorIsAhead) {
+            cluster.host(0).setClockOffset(Duration.ofHours(1));
+        } else {
+            List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
+        }
+        cluster.start(0);
+        cluster.runFor(60_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.kill(0);
+        start(1, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(1).writer().put("orders", "later", "v"));
+
+        cluster.start(0);
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+
+        cluster.refusals.clear();
+        IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ZERO));
+        List.of(1, 2).forEach(node -> cluster.host(node).restart());
+        cluster.writeFile(2, "clock-lag", Bytes.utf8("damaged"));
+        start(1, 2);
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+
+        cluster.refusals.clear();
+        for (int node : List.of(1, 2)) {
+            cluster.host(node).restart();
+            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
+            cluster.start(node);
+        }
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertEveryNodeFollows(0, 1, 2);
+    }
+
+    @Test
+    void aClockThatIsBehindStopsNoNodeWhoseLostChangesAreOlderThanTheRecovery() {
+        begin(3);
+        List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofSeconds(-5)));
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.write("orders", "lost", 100);
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(10_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+
+        start(1, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        assertEveryNodeFollows(0, 1, 2);
+    }
+
+    @Test
+    void norDoesAClockThatIsAheadOnAnotherNodeThanTheSurvivor() {
+        begin(3);
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.write("orders", "lost", 100);
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+
+        cluster.host(2).setClockOffset(Duration.ofHours(1));
+        start(2, 1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        assertEveryNodeFollows(0, 1, 2);
+    }
+
+    @Test
+    void norOneWhoseChangesAreAllBeforeTheSafePoint() {
+        begin(3);
+        cluster.kill(1, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+
+        List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
+        start(1, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        assertEveryNodeFollows(0, 1, 2);
+    }
+
     @Test
     void aReplicaSetThatWasOnlyCutOffFollowsTheRecoveryOnceItIsHeard() {
         begin(6);
@@ -440,6 +535,60 @@ class TwoHistoriesTest {
         cluster.await(admin.recoverAll());
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfTheWorseSurvivorHasRestartedSince(boolean byPowerCut) {
+        begin(3);
+        cluster.kill(2);
+        kept.addAll(cluster.write("orders", "second", 100));
+        cluster.kill(0, 1);
+        start(1, 2);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(1).admin().previewRecovery());
+
+        if (byPowerCut) {
+            cluster.host(2).crash();
+        }
+        cluster.kill(1, 2);
+        cluster.start(2);
+        cluster.runFor(5_000);
+        Admin admin = cluster.connect(2).admin();
+        assertThat(cluster.refusal(admin.recoverAll())).hasMessageContaining("more than the preview showed");
+        assertThat(cluster.refusal(admin.recover(0))).hasMessageContaining("more than the preview showed");
+        cluster.start(1);
+        cluster.runFor(3_000);
+        cluster.await(admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
+    void aNodeWhoseRecordOfThePreviewIsDamagedAsksForAnother() {
+        begin(3);
+        cluster.kill(0, 1, 2);
+        cluster.host(2).restart();
+        cluster.writeFile(2, "preview", Bytes.utf8("damaged"));
+        cluster.start(2);
+        cluster.runFor(5_000);
+        Admin admin = cluster.connect(2).admin();
+
+        assertThat(cluster.refusal(admin.recoverAll())).hasMessageContaining("preview is damaged");
+        cluster.await(admin.previewRecovery());
+        cluster.await(admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
+    void aPreviewWaitsForNoHungDisk() {
+        begin(3);
+        cluster.kill(0, 1);
+        cluster.runFor(3_000);
+        cluster.host(2).disk().setStalled(true);
+
+        assertThat(cluster.await(cluster.connect(2).admin().previewRecovery())).isNotEmpty();
     }
 
     @Test

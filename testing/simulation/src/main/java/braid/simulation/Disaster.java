@@ -31,6 +31,8 @@ final class Disaster {
     /** By shard, a stamp that the survivors are sure to have. */
     private final Map<Integer, Long> mustKeep = new HashMap<>();
 
+    private boolean clocksWereWrong;
+
     Disaster(SimCluster cluster, Faults faults, Consumer<String> log) {
         this.cluster = cluster;
         this.world = cluster.world;
@@ -132,7 +134,10 @@ final class Disaster {
         faults.resume();
     }
 
-    /** If a clock is behind a stamp, changes that are given up may seem later than the recovery. Only then may a node stop to keep them. */
+    /**
+     * If a clock is behind a stamp, or a node's falls behind the survivor's before they meet, changes that are given up may seem
+     * later than the recovery. Only then may a node stop to keep them.
+     */
     private void allowForClocks() {
         long highest = cluster.nodes.stream()
                 .mapToLong(SimNode::highestClockMillis)
@@ -140,6 +145,12 @@ final class Disaster {
                 .orElseThrow();
         if (cluster.nodes.stream().anyMatch(node -> node.host.loop().wallMicros() / 1000 + 1_000 < highest)) {
             cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
+            clocksWereWrong = true;
+        } else if (!clocksWereWrong) {
+            cluster.nodes.forEach(node -> node.standByTheLastRecovery(
+                    log,
+                    refusal -> refusal.getMessage().contains("Its clock was behind the survivor's")
+                            && cluster.nodes.stream().anyMatch(node::mayHaveLagged)));
         }
     }
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
@@ -27,6 +28,8 @@ final class SimNode {
     private final Consumer<Node> onStarted;
     private @Nullable Node node;
     private long highestClockMillis;
+    private long lowestOffsetMillis;
+    private long highestOffsetMillis;
     private boolean keptDown;
 
     SimNode(World world, NodeConfig config, Consumer<Node> onStarted) {
@@ -158,7 +161,14 @@ final class SimNode {
 
     void setClockOffset(Duration offset) {
         highestClockMillis = highestClockMillis();
+        lowestOffsetMillis = Math.min(lowestOffsetMillis, offset.toMillis());
+        highestOffsetMillis = Math.max(highestOffsetMillis, offset.toMillis());
         host.setClockOffset(offset);
+    }
+
+    /** Returns whether the clocks have been so wrong that this node's may have been a second behind another's. */
+    boolean mayHaveLagged(SimNode other) {
+        return other != this && other.highestOffsetMillis - lowestOffsetMillis >= 1_000;
     }
 
     /** Returns the latest time that this node's clock has ever shown. */
@@ -184,8 +194,15 @@ final class SimNode {
 
     /** From now on, whenever the node stops for having another history, does what its message asks to give that up. */
     void standByTheLastRecovery(Consumer<String> log) {
+        standByTheLastRecovery(log, refusal -> true);
+    }
+
+    /** The same, but a stop fails the run unless it is allowed at that moment. */
+    void standByTheLastRecovery(Consumer<String> log, Predicate<BraidException> allowed) {
         host.onFailure(cause -> {
-            if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
+            if (!(cause instanceof BraidException refusal)
+                    || refusal.code() != ErrorCode.CONFLICT
+                    || !allowed.test(refusal)) {
                 onFailure(cause);
                 return;
             }

@@ -246,7 +246,7 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aWriteOfGivenUpNodesIsKeptThoughTheirClocksAreBehind() {
+    void aWriteOfGivenUpNodesIsKeptThoughAWrongClockIsSetRightBeforeTheyMeet() {
         start(3, 2, 20, 1);
         node(2).host.kill();
         pass(11);
@@ -263,6 +263,7 @@ class KnownIssuesTest extends Story {
         List<Throwable> stops = new ArrayList<>();
         givenUp.forEach(node -> node.host.onFailure(stops::add));
 
+        node(2).setClockOffset(Duration.ZERO);
         node(2).restart();
         pass(20);
 
@@ -341,17 +342,17 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aRecoveryIsHeldToItsPreviewThoughTheSurvivorHasRestarted() {
+    void aRecoveryIsHeldToAPreviewThatItsNodeHasMissed() {
         start(3, 2, 20, 1);
         node(2).host.kill();
         world.await(cluster.operator.writer().put("orders", "key", "value"));
         node(0).host.kill();
         node(1).host.kill();
-        List.of(node(1), node(2)).forEach(SimNode::restart);
+        node(1).restart();
         pass(3);
         assertThat(world.await(cluster.client(cluster.newHost("admin")).admin().previewRecovery()))
                 .isNotEmpty()
-                .allMatch(step -> step.other() != null);
+                .allMatch(step -> step.survivor() == 1);
 
         node(1).host.kill();
         node(2).restart();
