@@ -103,6 +103,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final MemoryBudget.Share remembered;
     private final Inflow.Lane lane;
+    private final Leftovers leftovers;
 
     /** The table and token of its last write. A request is admitted before it is read, so that stands for the next. */
     private volatile String account = "";
@@ -146,7 +147,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.frames = new FrameReader(unfinished, REQUEST_BYTES);
         this.lane = broker.inflow.new Lane(frames);
-        channel.config().setRecvByteBufAllocator(lane.limit(channel.config().getRecvByteBufAllocator()));
+        this.leftovers = new Leftovers(channel, frames);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        leftovers.pace(lane.limit(channel.config().getRecvByteBufAllocator())));
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
@@ -173,6 +177,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     boolean isOpen() {
         return channel.isActive();
+    }
+
+    /** Returns whether the client has closed its end. Its socket may stay open until its {@link Leftovers} are read. */
+    boolean hasClientLeft() {
+        return !isOpen() || leftovers.wereHeldBack();
     }
 
     /** Lets a following produce request start before the present one is answered. */
@@ -247,6 +256,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 ByteBuffer request = ByteBuffer.wrap(frame);
                 if (isWrite(request)) {
                     handover.onWrite();
+                    leftovers.onWrite(request);
                 }
                 waiting.add(request);
             }
@@ -399,6 +409,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             if (!isOpen()) {
                 // Nobody will take their answers, and they would only keep live clients waiting.
                 waiting.removeIf(frame -> !isWrite(frame) && !broker.lookups.admits(frame.capacity()));
+                if (leftovers.mustBeSaved()) {
+                    unanswered.onProgress(); // They wait for the node alone.
+                }
             }
             // The queue is polled before the flag is read, so that nothing starts after a request that was discarded.
             for (ByteBuffer next; mayStart(waiting.peek()) && (next = waiting.poll()) != null && !refused; ) {
@@ -436,7 +449,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 && hasMemoryFor(frame.capacity(), writes);
     }
 
-    private static boolean isWrite(ByteBuffer frame) {
+    static boolean isWrite(ByteBuffer frame) {
         return frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
     }
 
@@ -511,7 +524,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 handover.onAnswer();
             }
             backlogBytes.addAndGet(-next.bytes);
-            if (next.wantsReply && isOpen()) {
+            if (next.wantsReply && !hasClientLeft()) {
                 next.lastChecks.forEach(Runnable::run);
                 write(ReplyWriter.encode(channel.alloc(), next.head, next.reply));
                 written = true;

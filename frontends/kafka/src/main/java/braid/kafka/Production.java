@@ -149,7 +149,7 @@ final class Production {
     private @Nullable CompletableFuture<?> trySave(
             Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Void>> onStarted) {
         Broker broker = call.broker();
-        if (call.request().acks() != 0 && !call.connection().isOpen()) {
+        if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
         }
         if (broker.budget.isExhausted()) {

@@ -52,6 +52,11 @@ public final class FrameReader {
         return unfinished.size();
     }
 
+    /** Returns a copy of the first bytes of the frame that is arriving, as far as they have come. */
+    public byte[] peek(int count) {
+        return unfinished.peek(count);
+    }
+
     /** Frees the unfinished frame. Nothing may be read afterwards. */
     public void discard() {
         unfinished.clear();

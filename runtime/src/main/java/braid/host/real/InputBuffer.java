@@ -68,6 +68,15 @@ public final class InputBuffer {
         return whole;
     }
 
+    /** Returns a copy of the first bytes, as far as they have come. */
+    byte[] peek(int count) {
+        byte[] start = new byte[Math.min(count, size)];
+        for (int i = 0, at = 0; at < start.length; at += pieces.get(i++).length) {
+            System.arraycopy(pieces.get(i), 0, start, at, Math.min(pieces.get(i).length, start.length - at));
+        }
+        return start;
+    }
+
     public void clear() {
         pieces.clear();
         capacity = 0;

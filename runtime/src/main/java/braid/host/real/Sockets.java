@@ -2,6 +2,7 @@ package braid.host.real;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +22,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,14 @@ public final class Sockets {
     public static void closeNow(Channel channel) {
         ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
         var unused = tls == null ? channel.close() : tls.close();
+    }
+
+    /** Reads an open epoll channel's socket into a direct buffer, on its thread. Returns whether anything came. */
+    public static boolean readNow(Channel channel, ByteBuf into) throws IOException {
+        ByteBuffer room = into.nioBuffer(into.writerIndex(), into.writableBytes());
+        int count = ((EpollSocketChannel) channel).fd().read(room, room.position(), room.limit());
+        into.writerIndex(into.writerIndex() + Math.max(0, count));
+        return count > 0;
     }
 
     /** Returns a channel's socket if bytes may go straight to it, as they may while no handler waits for them. */

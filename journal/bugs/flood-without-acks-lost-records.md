@@ -1,0 +1,22 @@
+# A flood of Kafka producers with acks=0 lost records when they exited
+
+**Found by** a tester.
+
+**How it showed.** With no fault, 300 kcat producers with `acks=0` each sent 1.5 MB to a node of 256 MB and exited. Of 450,000 records about 240,000 were missing.
+None were if the producers stayed connected.
+
+**Cause.** Once a client has closed, Netty's epoll transport reads its socket to the end whatever `autoRead` says. So `Inflow` bounded nothing, the whole
+requests went into a share, and the budget evicted that.
+
+**Fix.** `Leftovers` makes such a read find nothing, if the connection's writes all have `acks=0`, and reads the rest when the node has room. It reads the socket itself:
+Netty takes a socket that awaits nothing out of epoll, and closes it if asked to read again, which a first attempt ran into. A client that is known to have closed gets no more answers.
+Any other connection's close is still seen at once, so the bounds on late writes hold. A closed connection's waiting writes with `acks=0` no longer count as stalled.
+
+**What remains.** If an answer, as to a request for metadata, reaches a client that has closed with bytes unsent, its own kernel drops them. The node cannot see that close, which is
+behind those bytes. In the tester's case that hit 3 producers and cost 4,370 records. The manual says so.
+
+**Elsewhere.** HTTP and native writers await answers, so their writes are meant to end with their connection.
+
+**Cost.** Such a producer keeps its socket, and its place among the node's connections, until its requests are read.
+
+**Test.** `LeftoversTest`.
