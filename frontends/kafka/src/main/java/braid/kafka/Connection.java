@@ -250,7 +250,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         lane.onBytes(input.readableBytes());
         try {
             for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
-                lane.onWhole();
+                lane.onWhole(frame.length);
                 backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
                 unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
                 ByteBuffer request = ByteBuffer.wrap(frame);
@@ -321,7 +321,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         return backlog < BACKLOG_BYTES
                 && !budget.isCrowded()
-                && !broker.inflow.isFull()
+                && broker.inflow.admitsAnother(arriving)
                 && budget.admitsInTurn(account, backlog + arriving);
     }
 

@@ -26,6 +26,10 @@ final class Inflow {
 
     private final MemoryBudget budget;
     private volatile long unstarted;
+
+    /** The part of that which is whole requests. The rest may be that of clients that are slow or gone. */
+    private volatile long whole;
+
     private long reserved;
 
     Inflow(MemoryBudget budget) {
@@ -37,10 +41,16 @@ final class Inflow {
         return unstarted >= budget.limit() / 16;
     }
 
+    /** Returns whether a request may be read while its connection has others. Slow clients must not stop that for small ones. */
+    boolean admitsAnother(int requestBytes) {
+        return requestBytes <= MemoryBudget.SMALL_BYTES ? whole < budget.limit() / 16 : !isFull();
+    }
+
     /** One connection's part. Only the socket's thread may call what concerns the request that is arriving. */
     final class Lane {
         private final FrameReader frames;
         private long bytes;
+        private long wholeBytes;
         private long turnBytes;
         private boolean ended;
 
@@ -57,7 +67,8 @@ final class Inflow {
             add(count);
         }
 
-        void onWhole() {
+        void onWhole(int frameBytes) {
+            addWhole(frameBytes);
             hasHadTurn = false;
         }
 
@@ -100,6 +111,7 @@ final class Inflow {
 
         void onStarted(int frameBytes) {
             add(-Integer.BYTES - frameBytes);
+            addWhole(-frameBytes);
             endTurn();
         }
 
@@ -114,6 +126,7 @@ final class Inflow {
         void end() {
             synchronized (Inflow.this) {
                 add(-bytes);
+                addWhole(-wholeBytes);
                 endTurn();
                 ended = true;
             }
@@ -138,6 +151,16 @@ final class Inflow {
                 if (!ended) {
                     bytes += more;
                     unstarted += more;
+                }
+            }
+        }
+
+        @SuppressWarnings("NonAtomicVolatileUpdate")
+        private void addWhole(long more) {
+            synchronized (Inflow.this) {
+                if (!ended) {
+                    wholeBytes += more;
+                    whole += more;
                 }
             }
         }

@@ -71,6 +71,18 @@ final class KafkaFloodTest extends Story {
     }
 
     @Test
+    void requestsThatNeverEndDoNotSlowAProducerOfSmallOnes() {
+        timeOfSmallRequests(); // The first ones also look up the table.
+        Duration alone = timeOfSmallRequests();
+        for (int i = 0; i < 4; i++) {
+            producer().socket.send(startOf(LARGE_BYTES, 400_000));
+        }
+        pass(1);
+
+        assertThat(timeOfSmallRequests()).isLessThan(alone.multipliedBy(2));
+    }
+
+    @Test
     void aProducerThatStallsIsAnsweredForWhatWasSavedBeforeItIsEvicted() {
         Client stalling = producer();
         stalling.socket.send(produce(1));
@@ -94,6 +106,20 @@ final class KafkaFloodTest extends Story {
 
         assertThat(read(ReadOptions.feed("changes").untilNow())).hasSize(2);
         assertThat(stalling.wasSaved()).isTrue();
+    }
+
+    private Duration timeOfSmallRequests() {
+        int count = 500;
+        Client client = producer();
+        client.socket.send(produce(1000));
+        await(client::isAnswered);
+        assertThat(client.wasSaved()).isTrue();
+        int answerBytes = client.input.toArray().length;
+        client.input.clear();
+        for (int i = 0; i < count; i++) {
+            client.socket.send(produce(1000));
+        }
+        return await(() -> client.input.toArray().length == count * answerBytes);
     }
 
     private Client producer() {
