@@ -12,8 +12,11 @@ requests went into a share, and the budget evicted that.
 Netty takes a socket that awaits nothing out of epoll, and closes it if asked to read again, which a first attempt ran into. A client that is known to have closed gets no more answers.
 Any other connection's close is still seen at once, so the bounds on late writes hold. A closed connection's waiting writes with `acks=0` no longer count as stalled.
 
+The test found a second loss. A connection got its handlers in a later turn of another loop, and Netty threw away all that a client had sent and closed by then. That takes
+a client that asks nothing before it writes. On a cluster without security the handlers are now there before the first read.
+
 **What remains.** If an answer, as to a request for metadata, reaches a client that has closed with bytes unsent, its own kernel drops them. The node cannot see that close, which is
-behind those bytes. In the tester's case that hit 3 producers and cost 4,370 records. The manual says so.
+behind those bytes. In the tester's case that hit 3 producers and cost 4,370 records, and with 600 producers it hit 53 and cost 79,041. The manual says so.
 
 **Elsewhere.** HTTP and native writers await answers, so their writes are meant to end with their connection.
 

@@ -69,12 +69,27 @@ final class Broker {
         return pause;
     }
 
+    /**
+     * To be called on the socket's thread. Netty reads a closed socket unasked, so a client that need not log in must find its
+     * handlers there at once.
+     */
     void accept(Channel channel, String host) {
-        Connection connection = new Connection(this, channel, host, new Login(context.isSecured() ? null : own));
-        connections.add(connection);
+        if (context.isSecured()) {
+            loop.execute(() -> admit(new Connection(this, channel, host, new Login(null))));
+        } else {
+            Connection connection = new Connection(this, channel, host, new Login(own));
+            loop.execute(() -> admit(connection));
+        }
+    }
+
+    private void admit(Connection connection) {
+        connection.begin();
+        if (connection.isOpen()) {
+            connections.add(connection);
+        }
         try {
             if (!context.isSecured()) {
-                Places.seat(channel, "Kafka connections");
+                Places.seat(connection.channel, "Kafka connections");
             }
         } catch (BraidException full) {
             connection.drop(full.getMessage());

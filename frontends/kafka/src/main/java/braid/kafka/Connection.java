@@ -81,7 +81,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     final WriteQueue writes;
     final Handover handover;
     final Login login;
-    final long id;
+    long id;
 
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
@@ -134,7 +134,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.writes = new WriteQueue(broker.loop, errand);
         this.handover = new Handover(broker.context);
         this.login = login;
-        this.id = broker.loop.random().nextLong();
         this.broker = broker;
         this.channel = channel;
         this.host = host;
@@ -162,7 +161,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             unfinished.close();
             broker.loop.execute(this::onClosed);
         });
-        channel.config().setAutoRead(true);
+    }
+
+    /** To be called on the frontend's loop, before any request starts. Only one that must log in is also made there. */
+    void begin() {
+        id = broker.loop.random().nextLong();
+        if (channel.eventLoop().inEventLoop()) {
+            readIfRoom();
+        } else {
+            channel.eventLoop().execute(this::readIfRoom);
+        }
     }
 
     String host() {

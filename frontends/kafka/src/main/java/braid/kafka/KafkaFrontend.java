@@ -50,7 +50,7 @@ public final class KafkaFrontend implements Frontend {
             Broker owner = brokerFor(context, channel);
             channel.config().setAutoRead(false).setWriteBufferWaterMark(UNSENT_BYTES);
             String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-            owner.loop.execute(() -> owner.accept(channel, host));
+            owner.accept(channel, host);
         };
     }
 

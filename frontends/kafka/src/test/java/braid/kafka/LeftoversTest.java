@@ -52,8 +52,6 @@ final class LeftoversTest {
                     .toList();
             for (int i = 0; i < PRODUCERS; i++) {
                 wires.add(new Wire(cluster.nodes.kafkaAddress(0)));
-            }
-            for (int i = 0; i < PRODUCERS; i++) {
                 wires.get(i).socket.getOutputStream().write(sent.get(i));
                 wires.get(i).socket.shutdownOutput();
             }
