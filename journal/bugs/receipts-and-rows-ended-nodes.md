@@ -21,8 +21,7 @@ Only receipts that may be stripped now count.
 receipts, which is 400,000 to a million numbers; with 1 GB it keeps the million up to about 20 replicas a node. Beyond that a wide batch's retry is answered from history (HTTP)
 or with `WRITER_FORGOTTEN` (the library), as it was beyond a million.
 
-**What is left.** Receipts of up to 100 numbers are never stripped, so 10,000 such writers can take about 4 MB a shard. Behind a disk that stays stalled, a replica still applies a window every 5 s.
-That is **open**: in the simulation, 2,000 tiny changes a second added 7 MB of rows a minute, and had not stopped at 187 MB. The pause has its limit because a full disk needs the entry that trims it.
-The known issue is `KnownIssuesTest.aNodeWhoseDiskStaysHungKeepsWithinItsHeap`. It counts rows, and no real node was run until it ended.
+**What is left.** Receipts of up to 100 numbers are never stripped, so 10,000 such writers can take about 4 MB a shard. Behind a disk that stays full, or that hangs for history files but not for the journal, a replica can still apply a window every 5 s.
+A disk that stays hung [was dealt with later](hung-disk-filled-the-heap.md).
 
 **Test.** `TinyChangesTest`, and `ProducerStatesTest.receiptsKeepToTheRoomThatTheLogGivesThem`.

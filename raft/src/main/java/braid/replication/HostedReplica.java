@@ -276,7 +276,7 @@ final class HostedReplica implements Replica {
 
     @Override
     public boolean isInTouch() {
-        return !removed && !installing && raft.isInTouch();
+        return !removed && !installing && raft.isInTouch() && !waitsForHungDisk();
     }
 
     @Override
@@ -326,7 +326,7 @@ final class HostedReplica implements Replica {
             }
         };
         pause = over;
-        node.loop().schedule(LONGEST_PAUSE_MICROS, resume);
+        limitPause(over, resume);
         Futures.whenDone(node.loop(), until, done -> resume.run(), failed -> resume.run());
     }
 
@@ -347,6 +347,22 @@ final class HostedReplica implements Replica {
     public void wantPromptCommits(boolean wanted) {
         awaited = wanted;
         touch().wantPromptCommits(wanted);
+    }
+
+    /** No entry can help a hung disk, so a pause lasts as long as that does. */
+    private void limitPause(CompletableFuture<?> over, Runnable resume) {
+        node.loop().schedule(LONGEST_PAUSE_MICROS, () -> {
+            if (!over.isDone() && !removed && node.commits().isHung()) {
+                limitPause(over, resume);
+            } else {
+                resume.run();
+            }
+        });
+    }
+
+    /** Its log may keep up, but its readers would get nothing more. */
+    private boolean waitsForHungDisk() {
+        return !pause.isDone() && node.commits().isHung();
     }
 
     private boolean mayApplyLater() {

@@ -363,34 +363,6 @@ class KnownIssuesTest extends Story {
         assertThat(forced).as(SYMPTOM).isCompletedExceptionally();
     }
 
-    @ExpectedToFail
-    void aNodeWhoseDiskStaysHungKeepsWithinItsHeap() {
-        long heap = 16 << 20;
-        start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 40_000, 1);
-        for (SimNode node : cluster.nodes) {
-            node.host.kill();
-            node.host.setHeapBytes(heap);
-            node.restart();
-        }
-        awaitHealth();
-        SimNode hung = followerOf(0);
-        hung.host.disk().setStalled(true);
-
-        for (int second = 0; second < 200; second++) {
-            for (int i = 0; i < 2_000; i++) {
-                var unused = cluster.operator.writer().put("orders", Integer.toString(second * 2_000 + i, 36), "");
-            }
-            world.await(cluster.operator.writer().flush());
-            pass(1);
-        }
-
-        assertThat(hung.node().shards().all().stream()
-                        .mapToLong(shard -> shard.logs().waitingIndexBytes())
-                        .sum())
-                .as(SYMPTOM)
-                .isLessThan(heap);
-    }
-
     private long epochOfANewWorker(long id) {
         Member member = new Member(id, "worker", Choice.AUTOMATIC, 600_000);
         return world.await(cluster.operator
