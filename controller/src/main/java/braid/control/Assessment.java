@@ -141,7 +141,8 @@ final class Assessment {
                 held.getOrDefault(node, 0),
                 led.getOrDefault(node, 0),
                 neededBy.getOrDefault(node, List.of()),
-                catalog.ignoredIn(card));
+                catalog.ignoredIn(card),
+                census.isDiskHung(node) && !census.isDiskFull(node));
     }
 
     private ShardStatus assess(Holding holding) {

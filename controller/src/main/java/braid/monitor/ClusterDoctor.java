@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what is wrong with nodes and shards. It names causes: shards that wait for the same nodes are one finding. */
@@ -42,6 +43,7 @@ final class ClusterDoctor {
     private final ClusterStatus status;
     private final Set<Integer> down = new TreeSet<>();
     private final Set<Integer> full = new TreeSet<>();
+    private final Set<Integer> hung = new TreeSet<>();
     private final Set<Integer> damaged = new TreeSet<>();
     private final List<Finding> findings = new ArrayList<>();
 
@@ -49,6 +51,7 @@ final class ClusterDoctor {
         this.status = status;
         status.nodes().stream().filter(node -> !node.up()).forEach(node -> down.add(node.id()));
         status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
+        status.nodes().stream().filter(NodeStatus::diskHung).forEach(node -> hung.add(node.id()));
     }
 
     static List<Finding> examine(
@@ -66,6 +69,7 @@ final class ClusterDoctor {
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
+        doctor.hung.forEach(doctor::examineHung);
         catalog.all(Schema.SLOW, "").forEach(doctor::examineSlow);
         sighting.nodes.forEach(doctor::examine);
         doctor.examineClocks(sighting);
@@ -132,6 +136,15 @@ final class ClusterDoctor {
                 "Its disk is full, so its replicas take no writes.",
                 "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
                         + " node drain " + node + "'. 'braid cluster set --retention-size' prevents this.");
+    }
+
+    private void examineHung(int node) {
+        add(
+                CRITICAL,
+                Ailment.DISK_HUNG,
+                "node " + node,
+                "Its disk has not finished a write for seconds, so its replicas save nothing.",
+                "Check the disk, and whether its file system is frozen. The node goes on by itself once the disk does.");
     }
 
     /** A slow node can miss a survey, and then also counts as down. */
@@ -226,7 +239,7 @@ final class ClusterDoctor {
         byBlockers(false).forEach(this::examineLeaderless);
         byBlockers(true).forEach((blockers, shards) -> {
             List<Integer> returning = blockers.stream()
-                    .filter(node -> !down.contains(node) && !full.contains(node) && !damaged.contains(node))
+                    .filter(node -> Stream.of(down, full, hung, damaged).noneMatch(ill -> ill.contains(node)))
                     .toList();
             if (!returning.isEmpty()) {
                 add(
@@ -242,6 +255,10 @@ final class ClusterDoctor {
     private void examineLeaderless(List<Integer> blockers, List<ShardStatus> shards) {
         List<Integer> dead = blockers.stream().filter(down::contains).toList();
         List<Integer> clogged = blockers.stream().filter(full::contains).toList();
+        List<Integer> stuck = hung.stream()
+                .filter(node ->
+                        shards.stream().anyMatch(shard -> shard.replicas().contains(node)))
+                .toList();
         String recover = "'braid cluster recover all'";
         String remedy;
         if (!dead.isEmpty()) {
@@ -249,6 +266,8 @@ final class ClusterDoctor {
                     + ", which can lose acknowledged writes.";
         } else if (!clogged.isEmpty()) {
             remedy = "Free some space on " + named("node", clogged) + ".";
+        } else if (!stuck.isEmpty()) {
+            remedy = "Check the disk of " + named("node", stuck) + ".";
         } else {
             remedy = "An election takes a second or two. If this lasts, check the network between the replicas. If two"
                     + " of them have lost their data, see " + recover + ".";

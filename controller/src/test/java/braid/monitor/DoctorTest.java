@@ -14,7 +14,10 @@ import braid.testing.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each fault is named with its remedy, and the finding goes once the remedy is applied. */
 final class DoctorTest {
@@ -100,6 +103,24 @@ final class DoctorTest {
 
         ward.host(1).disk().makeRoom();
         ward.runFor(20);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void hungDisksAreNamedAndNoRecoveryIsProposed(int nodes) {
+        Ward ward = new Ward(3);
+        IntStream.range(0, nodes).forEach(node -> ward.host(node).disk().setStalled(true));
+        var write = ward.client.writer().put("orders", "key", "value");
+        ward.runFor(15);
+
+        assertThat(ward.findings())
+                .anyMatch(finding -> finding.ailment() == Ailment.DISK_HUNG)
+                .noneMatch(finding -> finding.remedy().contains("recover all"));
+
+        IntStream.range(0, nodes).forEach(node -> ward.host(node).disk().setStalled(false));
+        ward.world.await(write);
+        ward.runFor(60);
         assertThat(ward.findings()).isEmpty();
     }
 

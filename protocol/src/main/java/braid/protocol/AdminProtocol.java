@@ -138,7 +138,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             int replicas,
             int leads,
             List<Integer> neededBy,
-            List<String> ignoredSettings) {}
+            List<String> ignoredSettings,
+            boolean diskHung) {}
 
     /**
      * One shard.

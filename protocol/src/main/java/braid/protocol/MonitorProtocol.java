@@ -160,6 +160,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         LAG_UNKNOWN,
         KEYS_PLACED_APART,
         HELD_BACK,
-        TOKENS_SUSPENDED
+        TOKENS_SUSPENDED,
+        DISK_HUNG
     }
 }
