@@ -45,6 +45,9 @@ final class Login {
         Errors error = call.version() == 0
                 ? Errors.UNSUPPORTED_VERSION
                 : call.request().mechanism().equals(MECHANISM) ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM;
+        if (error != Errors.NONE) {
+            call.complain("cannot log in: that needs SaslHandshake version 1 and the mechanism " + MECHANISM);
+        }
         return completedFuture(
                 new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(List.of(MECHANISM)));
     }

@@ -23,6 +23,7 @@ import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,20 @@ final class KafkaSecurityTest extends SecuredFixture {
             while (!Files.readString(cluster.nodes.log(1)).contains("has not logged in")) {
                 assertThatThrownBy(() -> consumer.listTopics(Duration.ofSeconds(1)))
                         .isInstanceOf(TimeoutException.class);
+            }
+        }
+    }
+
+    @Test
+    void aRefusedHandshakeIsLogged() throws IOException {
+        Map<String, Object> scram = Map.of(
+                "sasl.mechanism",
+                "SCRAM-SHA-256",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"any\" password=\"none\";");
+        while (!Files.readString(cluster.nodes.log(1)).contains("needs SaslHandshake version 1")) {
+            try (var consumer = consumer("", scram)) {
+                assertThatThrownBy(consumer::listTopics).isInstanceOf(UnsupportedSaslMechanismException.class);
             }
         }
     }
