@@ -171,6 +171,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(382)
     public record FirstChange(int shard, long after) implements ToShard<Stamped> {}
 
+    /** Asks a shard that has closed a stamp for the stamp of its last change, kept or not. */
+    @Tag(394)
+    public record NewestChange(int shard, long closed) implements ToShard<Stamped> {}
+
     @Tag(79)
     public record ReadClock() implements Request<ClockRead> {}
 

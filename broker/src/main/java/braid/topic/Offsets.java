@@ -200,8 +200,11 @@ final class Offsets {
         if (before < first.stamp()) {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
-                    "Cannot start at %s: retention has removed changes up to %s. Seek to the beginning, or to a later time."
-                            .formatted(timeOf(before + 1), timeOf(first.stamp())));
+                    "Cannot start at %s: retention has removed changes up to %s. Seek to the beginning, or to a later time.%s"
+                            .formatted(
+                                    timeOf(before + 1),
+                                    timeOf(first.stamp()),
+                                    context.catalog().dates().noteBetween(before, first.stamp())));
         }
         long stamp = Math.min(before, last.stamp());
         return at(stamp).thenApply(found -> found.changes() < last.changes() ? found : new Point(Offset.NONE, stamp));

@@ -17,6 +17,7 @@ import braid.shard.DateCheck;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.FirstChange;
+import braid.shard.ShardProtocol.NewestChange;
 import braid.shard.ShardProtocol.ReadClock;
 import braid.shard.ShardProtocol.Redate;
 import braid.shard.ShardProtocol.Stamped;
@@ -52,6 +53,7 @@ final class Redater {
 
     void start(Shards shards) {
         shards.serve(FirstChange.class, Redater::firstChange);
+        shards.serve(NewestChange.class, Redater::newestChange);
         shards.serve(Redate.class, (shard, request) -> {
             if (running.isDone()) {
                 running = redate(request.stamp());
@@ -82,7 +84,8 @@ final class Redater {
         Dates dates = context.catalog().dates();
         long lead = leadOf(highest, aheadMillis);
         return firstTaken(dates, Stamps.toMillis(highest) - lead, highest)
-                .thenCompose(taken -> editor.edit(draft -> {
+                .thenCombine(idleMillis(highest), (taken, idle) -> new Dates.Shift(highest, lead, taken, idle))
+                .thenCompose(shift -> editor.edit(draft -> {
                     // The clocks may have been set right meanwhile.
                     boolean holds = leadOf(highest, aheadMillis) > lead - DateCheck.LEAST_LEAD_MILLIS;
                     if (holds
@@ -91,7 +94,7 @@ final class Redater {
                         LOG.warn(
                                 "All clocks have gone back. From now on stamps lead them by {}",
                                 Duration.ofMillis(lead));
-                        draft.put(Schema.DATES, "", dates.with(new Dates.Shift(highest, lead, taken)));
+                        draft.put(Schema.DATES, "", dates.with(shift));
                     }
                 }));
     }
@@ -115,6 +118,18 @@ final class Redater {
                                 ? Math.min(trimmed, kept.orElse(trimmed))
                                 : kept.orElse(Long.MAX_VALUE)))
                 .thenApply(Stamped::new);
+    }
+
+    private CompletableFuture<Long> idleMillis(long highest) {
+        return askAll(shard -> new NewestChange(shard, highest))
+                .thenApply(lasts -> Math.max(0, Stamps.toMillis(highest) - Stamps.toMillis(Collections.max(lasts))));
+    }
+
+    private static CompletableFuture<Stamped> newestChange(Shard shard, NewestChange request) {
+        if (shard.closedStamp() < request.closed()) {
+            throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
+        }
+        return completedFuture(new Stamped(shard.logs().lastStamp()));
     }
 
     private CompletableFuture<List<Long>> askAll(IntFunction<ToShard<Stamped>> request) {

@@ -21,8 +21,9 @@ public record Dates(List<Shift> shifts) {
      * The stamps above {@code after} lead the clocks by so much.
      *
      * @param takenFromMillis of the times that the clocks had yet to show again, the first at which a change was saved
+     * @param idleMillis how far stamps had come since the last change, as they do when the clocks leap ahead
      */
-    public record Shift(long after, long leadMillis, long takenFromMillis) {}
+    public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis) {}
 
     public record Span(long after, long through) {}
 
@@ -74,7 +75,8 @@ public record Dates(List<Shift> shifts) {
         while (passed > 0 && !passesOnlyMisdated(passed - 1, millis, nowMillis)) {
             passed--;
         }
-        while (passed < shifts.size() && millis > fromMillis(passed)) {
+        while (passed < shifts.size()
+                && (millis > fromMillis(passed) || passesOnlyEarlier(passed, millis, nowMillis))) {
             passed++;
         }
         long lead = leadBefore(passed);
@@ -104,6 +106,18 @@ public record Dates(List<Shift> shifts) {
         }
     }
 
+    /** Returns a sentence for a refusal to read from one stamp because another is gone, if the clocks went back in between. */
+    public String noteBetween(long stamp, long gone) {
+        return IntStream.range(0, shifts.size())
+                .filter(i -> stamp <= shifts.get(i).after && shifts.get(i).after < gone)
+                .mapToObj(
+                        i -> (" In between, the nodes' clocks went back from %s. A start at a time up to that can mean"
+                                        + " when they first showed it, so start at a cursor, earliest or latest.")
+                                .formatted(Instant.ofEpochMilli(fromMillis(i))))
+                .findFirst()
+                .orElse("");
+    }
+
     /** Returns the stamps up to {@code through} that are dated after a time. */
     public List<Span> datedAfter(long millis, long through) {
         return IntStream.rangeClosed(0, shifts.size())
@@ -120,6 +134,13 @@ public record Dates(List<Shift> shifts) {
         return backToMillis(index) < millis
                 && millis <= nowMillis + SKEW_MILLIS
                 && nowMillis < shifts.get(index).takenFromMillis;
+    }
+
+    /** Once the clocks are where they went back from, they may have been behind meanwhile, and have misdated later changes. */
+    private boolean passesOnlyEarlier(int index, long millis, long nowMillis) {
+        return fromMillis(index) - shifts.get(index).idleMillis < millis
+                && millis <= nowMillis + SKEW_MILLIS
+                && nowMillis < fromMillis(index);
     }
 
     /** Returns the time that the clocks went back from. */

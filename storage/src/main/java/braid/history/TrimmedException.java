@@ -21,10 +21,11 @@ final class TrimmedException extends RuntimeException {
         return new BraidException(
                 ErrorCode.CURSOR_EXPIRED,
                 ("Cannot read on from %s: retention has removed later changes, such as one of partition %d from %s. "
-                                + "Reload your copy, then read from earliest. A longer retention prevents this.")
+                                + "Reload your copy, then read from earliest. A longer retention prevents this.%s")
                         .formatted(
                                 dates.timeOf(after.stamp()),
                                 PartitionIds.partition(trimmed.partition()),
-                                dates.timeOf(trimmed.stamp())));
+                                dates.timeOf(trimmed.stamp()),
+                                dates.noteBetween(after.stamp(), trimmed.stamp())));
     }
 }

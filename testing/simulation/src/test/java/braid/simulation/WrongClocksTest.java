@@ -263,6 +263,75 @@ class WrongClocksTest extends Story {
         assertThat(found.changes()).isZero();
     }
 
+    /** Either way the clocks go back to before a change, and no change has a time of the leap. */
+    @ParameterizedTest
+    @CsvSource({"0,-60", "15,0"})
+    void aStartByTimeWorksOnceRetentionHasPassedALeapAndAnOvershoot(int secondsBefore, int secondsAfter) {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        setAllClocks(Duration.ofSeconds(secondsBefore), false);
+        pass(3);
+        save(keyIn(0));
+        leapAndGoBackTo(Duration.ofSeconds(secondsAfter));
+        setAllClocks(Duration.ZERO, false);
+        save(keyIn(0));
+        pass(60);
+        save(keyIn(0));
+        pass(2);
+        Instant between = now();
+        pass(1);
+        Write last = save(keyIn(0));
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(between)).untilNow()))
+                .extracting(Change::stamp)
+                .containsExactly(last.position().stamp());
+        Offset found = world.await(
+                cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, between.toEpochMilli())));
+        assertThat(found.changes()).isEqualTo(3);
+    }
+
+    @Test
+    void butNotIfAnExpiredChangeFromBeforeTheLeapHasALaterTime() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        save(keyIn(0));
+        pass(2);
+        Instant between = now();
+        pass(1);
+        save(keyIn(1));
+        leapAndGoBackTo(Duration.ofMinutes(-1));
+        save(keyIn(0));
+        setAllClocks(Duration.ZERO, false);
+        pass(60);
+
+        assertThatThrownBy(() ->
+                        read(ReadOptions.feed("changes").from(Start.at(between)).untilNow()))
+                .hasMessageContaining("retention has removed");
+        assertThatThrownBy(() -> world.await(
+                        cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, between.toEpochMilli()))))
+                .hasMessageContainingAll("retention has removed", "clocks went back");
+    }
+
+    @Test
+    void aStartAfterTheLastChangeSkipsNoneThatClocksWhichWereBehindHaveMisdatedSince() {
+        start(3, 2, 20, 1);
+        save(keyIn(0));
+        pass(2);
+        Instant between = now();
+        pass(2);
+        read(ReadOptions.feed("changes").untilNow());
+        setAllClocks(Duration.ofDays(-1), false);
+        pass(3);
+        Write misdated = save(keyIn(0));
+        assertThat(cluster.datings()).anyMatch(dates -> dates.leadMillis() > 0);
+
+        for (Duration offset : List.of(Duration.ofDays(-1), Duration.ZERO)) {
+            setAllClocks(offset, false);
+            pass(3);
+            assertThat(read(ReadOptions.feed("changes").from(Start.at(between)).untilNow()))
+                    .extracting(Change::stamp)
+                    .containsExactly(misdated.position().stamp());
+        }
+    }
+
     @Test
     void changesThatRightClocksSaveOutOfTheCatalogsReachKeepTheirTimes() {
         start(6, 2, 20, 1);
@@ -362,6 +431,15 @@ class WrongClocksTest extends Story {
             cluster.nodes.forEach(node -> node.host.kill());
             cluster.nodes.forEach(SimNode::restart);
         }
+    }
+
+    /** A reader carries the stamps into the next year, and nothing is saved there. */
+    private void leapAndGoBackTo(Duration offset) {
+        setAllClocks(YEAR, false);
+        pass(3);
+        read(ReadOptions.feed("changes").untilNow());
+        setAllClocks(offset, false);
+        await(() -> cluster.datings().stream().anyMatch(dates -> dates.leadMillis() > YEAR.toMillis() / 2));
     }
 
     private Instant now() {
