@@ -21,7 +21,7 @@ Nodes see the same there as after a leap.
 
 In both, nodes see the same as if the clocks had been right at the leap's time and were behind now. Then rightly dated changes since the start have expired, and any answer but an error would skip them silently.
 To tell more, a shift would have to list the times that each table's changes have, and every page carries the shifts.
-The known issues are `KnownIssuesTest.aStartByTimeWorksThoughChangesWereSavedInALeapBeforeAnOvershoot` and `aKafkaSearchForAFutureTimeFindsNoneOnceALeapHasExpired`.
+The known issues are `WrongClocksTest.aStartByTimeWorksThoughChangesWereSavedInALeapBeforeAnOvershoot` and `aKafkaSearchForAFutureTimeFindsNoneOnceALeapHasExpired`.
 
 **Test.** `WrongClocksTest.aStartByTimeWorksOnceRetentionHasPassedALeapAndAnOvershoot`. Against skips: `butNotIfAnExpiredChangeFromBeforeTheLeapHasALaterTime`,
 `aStartAfterTheLastChangeSkipsNoneThatClocksWhichWereBehindHaveMisdatedSince` and `DatesTest`.

@@ -6,12 +6,14 @@
 
 **Cause.** The [rule for silent shards](silent-shard-hid-new-records.md) was missing where the shard has no leader. There the record counted as older than the group.
 
-**Fix.** Such a group waits for the shard if it has rebalanced since it was given the topic.
+**Fix.** None: this is **open**, whether the group first asks in the second outage or rejoins in it. The surviving replica's stamps cannot tell such a record from one that is older than the group.
 
-**Cost.** A new group that rebalances during the outage in which it first joined waits too, if the partition has records.
+**Tried.**
 
-**Left.** In its first generation a group is still told that it has no offset, so that it can read the other partitions. It normally asks just after its join, while the first outage lasts.
-One that first asks in a second outage is told the same, and skips the record. That is **open**: the surviving replica's stamps cannot tell the two cases apart, and to refuse in both would stall every new group beside an outage.
-The known issue is `KnownIssuesTest.aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing`, which passes with right clocks.
+- To make a group wait that has rebalanced. That [skipped records in an ordinary outage](forming-group-skipped-healthy-partitions.md), and is undone.
+- To answer offset 0 for every silent partition. That cures the known issue's test, and fails `KafkaStartsTest.newGroupStartsThoughOnePartitionHasNoMajority`: every new group beside an outage would read the history.
+  Where retention has removed a record, offset 0 would also get a final error.
 
-**Test.** `KafkaStartsTest.norDoesItIfItIsDownAgainWhenTheGroupReturns`.
+Not tried: to compare, by monotonic clocks, how long ago the group joined and the survivor applied its last change. That changes two messages.
+
+**Test.** `KnownIssuesTest.aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing`, which passes with right clocks, and `KafkaStartsTest.norDoesItIfItIsDownAgainWhenTheGroupReturns`. Both are expected to fail.

@@ -194,10 +194,7 @@ record StartOffsets(
         });
     }
 
-    /**
-     * The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. One that has only
-     * just joined is still in the outage that made it unsure, and has missed nothing.
-     */
+    /** The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. */
     private CompletableFuture<Start> withoutLeaders(int partition, Past past) {
         return caller.client
                 .call(new PeekHistory(feed.id(), partition, past.since.millis()))
@@ -205,8 +202,7 @@ record StartOffsets(
                     if (!history.exists()) {
                         return completedFuture(Start.ZERO);
                     }
-                    boolean needsOldest = resumes(past, true) || (past.hasRebalanced && isUnsure(partition, past));
-                    return needsOldest ? Outages.refusal() : completedFuture(Start.NONE);
+                    return resumes(past, true) ? Outages.refusal() : completedFuture(Start.NONE);
                 });
     }
 

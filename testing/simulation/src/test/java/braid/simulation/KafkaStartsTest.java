@@ -139,6 +139,23 @@ final class KafkaStartsTest extends Story {
         resume();
     }
 
+    /** A refusal would hold up its other partition too, which would then start at the end of a later moment. */
+    @Test
+    void newGroupThatRebalancesInAnOutageStartsAtOnce() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        stallSecondPartition();
+        join();
+        join();
+
+        assertThat(fetch(TOPIC).topics().get(0).partitions())
+                .hasSize(2)
+                .allMatch(each -> each.errorCode() == Errors.NONE.code());
+        assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, NO_OFFSET);
+        resume();
+    }
+
     /** librdkafka asks again after no other error. */
     @Test
     void groupThatMustWaitForAPartitionIsToldToAskAgain() {
@@ -273,7 +290,8 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);
     }
 
-    @Test
+    /** A second case of {@link KnownIssuesTest#aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing}. */
+    @ExpectedToFail
     void norDoesItIfItIsDownAgainWhenTheGroupReturns() {
         start(6, SHARDS, 20, 2);
         connect();
@@ -286,6 +304,7 @@ final class KafkaStartsTest extends Story {
         join();
 
         assertThat(fetch(TOPIC).topics().get(0).partitions())
+                .as(ExpectedToFail.SYMPTOM)
                 .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
         resume();
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);

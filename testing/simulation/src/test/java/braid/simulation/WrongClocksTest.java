@@ -1,6 +1,8 @@
 package braid.simulation;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
@@ -423,6 +425,65 @@ class WrongClocksTest extends Story {
         pass(5);
         assertThat(world.await(cluster.operator.admin().previewRecovery(0)).time())
                 .isBetween(now().minusSeconds(120), now());
+    }
+
+    @ExpectedToFail
+    void aChangeIsRightlyDatedSoonAfterTheClocksWereSetBackInTurn() {
+        start(3, 2, 20, 1);
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofDays(1)));
+        pass(3);
+        save(2, this::keyIn);
+        List.of(leaderOf(0), leaderOf(1), leaderOf(Catalog.SHARD)).forEach(node -> node.setClockOffset(Duration.ZERO));
+        save(2, this::keyIn);
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ZERO));
+        pass(2);
+
+        save(keyIn(0));
+
+        Instant soon = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000 + 60_000);
+        assertThat(read(ReadOptions.feed("changes").untilNow()).get(4).time())
+                .as(SYMPTOM)
+                .isBefore(soon);
+    }
+
+    @ExpectedToFail
+    void aStartByTimeWorksThoughChangesWereSavedInALeapBeforeAnOvershoot() {
+        leapWithAChangeAndLetItExpire(Duration.ofMinutes(-1));
+        Instant now = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+
+        assertThatCode(() ->
+                        read(ReadOptions.feed("changes").from(Start.at(now)).untilNow()))
+                .as(SYMPTOM)
+                .doesNotThrowAnyException();
+    }
+
+    @ExpectedToFail
+    void aKafkaSearchForAFutureTimeFindsNoneOnceALeapHasExpired() {
+        leapWithAChangeAndLetItExpire(Duration.ZERO);
+        long soon = cluster.operatorHost.loop().wallMicros() / 1000 + 60_000;
+
+        var found = cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, soon));
+        await(found::isDone);
+
+        assertThat(found).as(SYMPTOM).isCompleted();
+    }
+
+    /** The change of the leap is in another table. */
+    private void leapWithAChangeAndLetItExpire(Duration offsetAfterwards) {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        cluster.createTable("other", 20, "");
+        save(keyIn(0));
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofDays(365)));
+        pass(3);
+        world.await(cluster.operator.writer().put("other", "key", "value"));
+        for (Duration offset : List.of(offsetAfterwards, Duration.ZERO)) {
+            cluster.nodes.forEach(node -> node.setClockOffset(offset));
+            pass(3);
+            save(keyIn(0));
+        }
+        pass(60);
+        save(keyIn(0));
+        pass(1);
     }
 
     private void setAllClocks(Duration offset, boolean restarting) {
