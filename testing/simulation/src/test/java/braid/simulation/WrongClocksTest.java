@@ -433,7 +433,7 @@ class WrongClocksTest extends Story {
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofDays(1)));
         pass(3);
         save(2, this::keyIn);
-        List.of(leaderOf(0), leaderOf(1), leaderOf(Catalog.SHARD)).forEach(node -> node.setClockOffset(Duration.ZERO));
+        List.of(leaderOf(0), leaderOf(1)).forEach(node -> node.setClockOffset(Duration.ZERO));
         save(2, this::keyIn);
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ZERO));
         pass(2);
