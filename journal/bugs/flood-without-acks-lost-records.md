@@ -20,6 +20,7 @@ behind those bytes. In the tester's case that hit 3 producers and cost 4,370 rec
 
 **Elsewhere.** HTTP and native writers await answers, so their writes are meant to end with their connection.
 
-**Cost.** Such a producer keeps its socket, and its place among the node's connections, until its requests are read.
+**Cost.** Such a producer keeps its socket, and its place among the node's connections, until its requests are read. A second tester found that, beside a shard without a
+majority, they took every place and shut out all Kafka clients. They now get half the places, and further ones are read at once and can be evicted, as before the fix. The tester's case then served its other clients.
 
-**Test.** `LeftoversTest`.
+**Test.** `LeftoversTest`, and `LingeringTest` for the count of places.

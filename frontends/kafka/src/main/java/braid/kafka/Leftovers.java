@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.host.real.FrameReader;
+import braid.host.real.Places;
 import braid.host.real.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -147,7 +148,7 @@ final class Leftovers {
         /** A round's first read may be one that TLS has asked for. Without {@code autoRead}, only a close brings a second. */
         @Override
         public ByteBuf allocate(ByteBufAllocator pool) {
-            findsNothing = !isFirstOfRound && !channel.config().isAutoRead() && mayWait();
+            findsNothing = !isFirstOfRound && !channel.config().isAutoRead() && mayWait() && Places.mayLinger(channel);
             isFirstOfRound = false;
             if (findsNothing && !heldBack) {
                 heldBack = true;

@@ -24,6 +24,7 @@ public final class Places {
     private final int limit;
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> clients = new HashSet<>();
+    private final Set<Channel> lingering = new HashSet<>();
     private final Set<Channel> dialledByFrontends = ConcurrentHashMap.newKeySet();
 
     public Places(int limit) {
@@ -61,6 +62,12 @@ public final class Places {
         }
     }
 
+    /** Returns whether a connection may stay open though its client has left. Half the places are kept for live clients. */
+    public static boolean mayLinger(Channel channel) {
+        Places port = channel.attr(PORT).get();
+        return port == null || port.linger(channel);
+    }
+
     /** Notes a connection that one of this node's frontends is making. It needs no place, since its callers have theirs. */
     public void expectFrontend(Channel dialled) {
         dialledByFrontends.add(dialled);
@@ -77,6 +84,17 @@ public final class Places {
             strangers.remove(channel);
         }
         return true;
+    }
+
+    private synchronized boolean linger(Channel channel) {
+        if (lingering.size() < limit / 2 && lingering.add(channel)) {
+            var unused = channel.closeFuture().addListener(closed -> endLingering(channel));
+        }
+        return lingering.contains(channel);
+    }
+
+    private synchronized void endLingering(Channel channel) {
+        lingering.remove(channel);
     }
 
     private boolean isFromFrontend(Channel accepted) {
