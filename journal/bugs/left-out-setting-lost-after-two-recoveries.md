@@ -7,8 +7,9 @@ acknowledged a retention of 30 days meanwhile. Its nodes returned and discarded 
 
 **Cause.** The recovery that had left a log out was picked by comparing stamps. One without a log has no safe point, so it was passed over, and the next one's lies a day ahead.
 
-**Fix.** The safe point is the lowest of the recoveries that the left-out log has no record of.
+**Fix.** The safe point is the lowest of the recoveries that the left-out log has no record of. A second tester found that the first form knew a recovery by its safe point alone,
+which two survivors can share. It now compares the survivor too.
 
 **Cost.** None.
 
-**Test.** `LeftOutCatalogTest`, which failed without the fix.
+**Test.** `LeftOutCatalogTest`, whose cases each failed without their part of the fix.

@@ -7,6 +7,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
+import braid.catalog.Schema.Forced;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.shard.Registers.Register;
@@ -49,20 +50,20 @@ record LeftOutCatalog(Shard leftOut, CatalogCopy catalog) {
 
     /** Returns the safe point of the recovery that left it out, which is the lowest of those that it has no record of. */
     private long safePoint() {
-        List<Long> unknown = new ArrayList<>(safePointsOf(catalog.recoveries().stream()));
-        safePointsOf(loggedFacts(Schema.RECOVERY).stream()
-                        .map(fact -> Records.decode(Schema.RECOVERY.type(), fact.value()))
-                        .distinct()
-                        .map(Schema.Forced::recovery))
-                .forEach(unknown::remove);
-        return unknown.stream().min(Long::compare).orElse(Stamps.NONE);
-    }
-
-    private static List<Long> safePointsOf(Stream<Catalog.Recovery> recoveries) {
-        return recoveries
+        List<Forced> unknown = new ArrayList<>(catalog.all(Schema.RECOVERY, ""));
+        loggedFacts(Schema.RECOVERY).stream()
+                .map(fact -> Records.decode(Schema.RECOVERY.type(), fact.value()))
+                .distinct()
+                .forEach(known -> unknown.stream()
+                        .filter(each -> each.recovery().equals(known.recovery()) && each.survivor() == known.survivor())
+                        .findFirst()
+                        .ifPresent(unknown::remove));
+        return unknown.stream()
+                .map(Forced::recovery)
                 .filter(recovery -> recovery.shard() == Catalog.SHARD)
-                .map(Catalog.Recovery::stamp)
-                .toList();
+                .mapToLong(Catalog.Recovery::stamp)
+                .min()
+                .orElse(Stamps.NONE);
     }
 
     /** Returns, by name, the stamps of its tables that the present one lacks. Their changes are lost with it, in every shard. */
