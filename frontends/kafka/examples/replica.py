@@ -9,6 +9,7 @@ db.executescript("""
     create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
     create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
     create table if not exists noticed (topic primary key);
+    create table if not exists unscanned (topic primary key);
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
 if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
     db.execute("alter table rows add sent default 0")
@@ -84,11 +85,24 @@ def stop_at_migration(prefix, logged, message):
 def note(prefix, notice):
     """Removes all that was sent before a snapshot found a table empty, whether it has been read yet or not."""
     scan = notice["additional_data"]
-    if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0" and notice["aggregate_type"] == "Initial Snapshot":
+    if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0":
         table = (topic_of(prefix, scan["scanned_collection"]), notice["timestamp"])
         db.execute("replace into noticed values (?)", table[:1])
         db.execute("delete from rows where topic = ? and sent < ?", table)
         db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
+
+
+def stop_if_gone(prefix, notice):
+    """A new snapshot mends every table but one that is gone, and the seek before it may have passed over that news."""
+    own = [(topic,) for topic in topics if topic.rsplit(".", 2)[0] == prefix]
+    if notice["type"] == "STARTED":
+        db.executemany("replace into unscanned values (?)", own)
+    elif notice["type"] == "TABLE_SCAN_COMPLETED":
+        db.execute("delete from unscanned where topic = ?", (topic_of(prefix, notice["additional_data"]["scanned_collection"]),))
+    elif notice["type"] == "COMPLETED":
+        for topic, in own:
+            if db.execute("select 1 from unscanned join rows using (topic) where topic = ? and sent < ?", (topic, notice["timestamp"])).fetchone():
+                sys.exit(f"{topic} was not in the last snapshot, so it is gone or renamed. Leave it out.")
 
 
 def stop_if_too_late(consumer, partitions):
@@ -116,8 +130,9 @@ while True:
             prefix, notice = message.topic().removesuffix(".notifications"), json.loads(message.value())
             if "message" in notice:
                 stop_at_migration(prefix, notice["message"], message)
-            else:
+            elif notice["aggregate_type"] == "Initial Snapshot":
                 note(prefix, notice)
+                stop_if_gone(prefix, notice)
         elif message.value() is not None:  # A tombstone only repeats the delete before it.
             apply(message.topic(), message.key(), json.loads(message.value()), dict(message.headers() or []))
     if messages:

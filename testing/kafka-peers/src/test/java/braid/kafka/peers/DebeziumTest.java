@@ -289,6 +289,29 @@ class DebeziumTest extends Peers {
     }
 
     @Test
+    void copyStopsForADroppedTableWhoseMessageTheSeekHasPassedOver() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key); insert into orders values (1);
+                create table visits (id int primary key); insert into visits values (2)""");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable(VISITS);
+        awaitTable("shop.notifications");
+        Program first = startReplica(ORDERS, VISITS);
+        awaitRows(first, "select row_to_json(each) from (table orders union table visits) each order by id");
+        postgres.execute("alter table orders add note text");
+        await("the copy's error", () -> !first.process().isAlive());
+        forgetTheSnapshot();
+        postgres.execute("drop table visits");
+
+        startConnect(NEVER);
+        Program second = startReplica(ORDERS, VISITS);
+
+        await("the copy's second error", () -> !second.process().isAlive());
+        assertThat(second.output()).contains(VISITS + " was not in the last snapshot");
+    }
+
+    @Test
     void copyStopsAtAMigrationWithoutTriggersOfATableWhoseNameNoTopicCanHave() throws Exception {
         postgres.execute("create table \"order items\" (id int primary key); insert into \"order items\" values (1)");
         startConnect(NEVER);
@@ -303,6 +326,11 @@ class DebeziumTest extends Peers {
     }
 
     private Program takeANewSnapshot() throws Exception {
+        forgetTheSnapshot();
+        return startCopying();
+    }
+
+    private void forgetTheSnapshot() throws Exception {
         connect.kill();
         Files.deleteIfExists(folder.resolve("connect.offsets"));
         await(
@@ -311,7 +339,6 @@ class DebeziumTest extends Peers {
                         .isEmpty());
         postgres.query("select pg_drop_replication_slot('debezium')");
         braid.await(braid.groups().seek("shop.db", Start.latest()));
-        return startCopying();
     }
 
     private Program startReplica() throws IOException {
@@ -389,7 +416,11 @@ class DebeziumTest extends Peers {
     }
 
     private void awaitEqualRows(Program replica) throws Exception {
-        List<JsonNode> source = parse(postgres.query("select row_to_json(orders) from orders order by id"));
+        awaitRows(replica, "select row_to_json(orders) from orders order by id");
+    }
+
+    private void awaitRows(Program replica, String query) throws Exception {
+        List<JsonNode> source = parse(postgres.query(query));
         String print = """
                 import sqlite3
                 for row, in sqlite3.connect("shop.db").execute("select row from rows order by json_extract(row, '$.id')"):
