@@ -130,6 +130,23 @@ A third model, which wrote none of these changes, judged each from its diff and 
 | `UnevenTrimsTest`, `WrongClocksTest`'s expiry, `GroupCommandTest` | A restart, the year of both times, and one more phrase. | Too loose, or outdated | Stricter |
 | `HttpCutTest`, `LostGroupsTest`, `FrontendTokenTest`, `SimFrontends`, `SimKafkaClient`, `SimKafkaProducer`, `Rig` | Helpers are shared or take one more argument. | No | Yes. Earlier callers get what they got. |
 
+## Fourth review
+
+A fourth model, which wrote none of these changes, judged each from its diff and from today's code. Unless a row says so, it did not run the earlier form.
+
+| Test or promise | The change | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- | --- |
+| `Disaster.allowForClocks` and `SimNode` | After random runs failed, a returning node may also stop if its message blames its clock, and the run's clock faults could have put it a second behind another's. | Outdated for a node with lost changes, which [cannot tell](bugs/writes-after-a-recovery-deleted.md) whether they are later than the recovery. It was right for a node that has lost nothing. | **Looser, and wider than the manual's rule.** It asks neither that the node has a lost change, nor that the other clock is the survivor's. A clock fault at any earlier time of the run will do, so it takes the node's word for the lag. A run without such a fault is as strict, and no check of data changed. |
+| `KafkaStartsTest.norDoesItIfItIsDownAgainWhenTheGroupReturns` | It is expected to fail. | No. It guarded [a fix](bugs/second-outage-hid-new-records.md) that was undone for causing [a worse bug](bugs/forming-group-skipped-healthy-partitions.md). With that fix put back, its assertions hold. | **No: a silent skip is open again,** and the README lists it. The assertions are the same, but it ends at the missing refusal, and so does not show the skip itself. |
+| The known issue of given-up nodes with slow clocks | The wrong clock is set right before they meet. | Outdated | Yes. `TwoHistoriesTest` demands the stop in the earlier case, with either side's clock wrong, and again after a restart. In all of these the survivor is up and the disks have room. |
+| The known issue of a forgotten preview | The node misses the preview, where it had restarted since. | Outdated | Yes. `TwoHistoriesTest` has the earlier case, also with a power cut, and reads every write back. No test has a node that could not save the preview and has restarted. |
+| The known issue of a hung disk | It became `HungDiskTest`, with the same load. | Outdated | Stricter. It allows a third of the heap, for its only data shard, and the node must catch up. The README's line went with it, though [a part is left](bugs/receipts-and-rows-ended-nodes.md). |
+| The known issue of clocks that are set in turn | The catalog's leader is no longer among the first. | It could leave no clock to be set last. | Yes. Its assertion is the same, and must fail. |
+| `LeftoversTest` | Each producer writes and closes as soon as it has connected. | No | Stricter. That reaches [a second loss](bugs/flood-without-acks-lost-records.md). |
+| `LeftOutCatalogTest`, `DebeziumTest`, and the known issues' `rig/kafka.py` | Helpers are shared, one test is renamed, and a callback's name keeps its underscores. | No | Yes. Earlier tests have the same steps and assertions. |
+| The promises of `docs/nodes.md` | A node with lost changes may stop if a clock is wrong, and `go-back` keeps the other side's settings. | No | **Weaker.** The first is a fix's cost, and the second [an open bug](bugs/way-back-drops-a-setting.md). |
+| The promises of `docs/kafka.md` and `docs/storage.md` | With wrong clocks, a new group may skip and a start by time may expire. With `acks=0`, a producer that exits may lose what is in its socket, or more if many exit at once. | They promised more than the product does. | **Weaker.** The first two are known issues with tests. [The last](bugs/flood-without-acks-lost-records.md) is neither listed nor tested, and needs no failure, though the table above it promises each record then. |
+
 ## The round's scripts
 
 The round began with a script for each known bug, which fails while its bug shows. These eight were thought to be wrong. A model that wrote none of the

@@ -10,4 +10,5 @@
 
 **Cost.** The older bug is open again.
 
-**Test.** `KafkaStartsTest.newGroupThatRebalancesInAnOutageStartsAtOnce`.
+**Test.** `KafkaStartsTest.newGroupThatRebalancesInAnOutageStartsAtOnce`. A review put the undone fix back, and the test failed: both partitions, the healthy one too, got `UNSTABLE_OFFSET_COMMIT`.
+It shows that refusal, not the skip that follows in a real client.
