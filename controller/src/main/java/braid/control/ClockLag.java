@@ -36,21 +36,34 @@ final class ClockLag {
         this.context = context;
     }
 
-    /** A damaged file stands for any lag, at the recoveries that the node is now left out of. Blocks. */
-    void start(long recoveryTerm) {
+    /** A damaged file, such as the empty one that a full disk leaves, stands for any lag at any recovery. Blocks. */
+    void start() {
         Disk disk = context.host().disk();
         long[] numbers = FILE.read(disk);
         try {
             if (numbers != null) {
                 millis = numbers[0];
                 term = numbers[1];
-            } else if (recoveryTerm != 0 && disk.list(FILE.name()).contains(FILE.name())) {
+            } else if (disk.list(FILE.name()).contains(FILE.name())) {
                 millis = Long.MAX_VALUE;
-                term = recoveryTerm;
+                term = Long.MAX_VALUE;
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Forgets the lag, once the replicas that it was kept for are gone. */
+    CompletableFuture<?> forget() {
+        if (millis == 0) {
+            return completedFuture(null);
+        }
+        millis = 0;
+        term = 0;
+        return context.host().worker("catalog").submit(() -> {
+            FILE.delete(context.host().disk());
+            return true;
+        });
     }
 
     /** Returns the lag with which the recovery that began a term's era was met. */

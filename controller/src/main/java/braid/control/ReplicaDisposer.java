@@ -63,6 +63,9 @@ final class ReplicaDisposer {
     private boolean asking;
     private boolean freeing;
 
+    /** Whether a replica has been discarded since the lag was last forgotten. A start may not know yet that it is left out. */
+    private boolean rejoining;
+
     ReplicaDisposer(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
         this.context = context;
         this.shards = shards;
@@ -79,7 +82,7 @@ final class ReplicaDisposer {
         if (consent) {
             takeWord(context.host().disk(), ClockLag.FILE.name());
         }
-        lag.start(lastTermLeftOutOf());
+        lag.start();
         if (takeWord(context.host().disk(), GO_BACK)) {
             replicas.shards().forEach(shard -> termsBeforeGoingBack.put(shard, presentTerm(shard)));
         }
@@ -130,6 +133,10 @@ final class ReplicaDisposer {
                 return;
             }
         }
+        if (rejoining && !asking && !freeing && hasRejoined()) {
+            rejoining = false;
+            Futures.whenDone(context.loop(), lag.forget(), done -> {}, refusal -> {});
+        }
         if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
@@ -147,6 +154,11 @@ final class ReplicaDisposer {
             freeing = true;
             Futures.whenDone(context.loop(), dispose(due, false), done -> freeing = false, refusal -> freeing = false);
         }
+    }
+
+    private boolean hasRejoined() {
+        return replicas.statuses().stream()
+                .noneMatch(replica -> isLeftOut(replica) || isBeingTakenOver(replica.shard()));
     }
 
     /**
@@ -233,6 +245,7 @@ final class ReplicaDisposer {
     private void discard(ReplicaStatus replica) {
         int shard = replica.shard();
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
+        rejoining = true;
         Holding holding = requireNonNull(catalog.holding(shard));
         if (holding.nodes().contains(context.self())) {
             replicas.startAnew(shard, presentTerm(shard), Members.of(holding.replicas()));

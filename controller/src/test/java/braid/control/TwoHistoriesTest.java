@@ -364,6 +364,64 @@ class TwoHistoriesTest {
         assertEveryNodeFollows(0, 1, 2);
     }
 
+    /** A disk that is full at the meeting leaves an empty file, and a catalog that knows of no recovery. */
+    @Test
+    void alsoIfTheirDisksHadNoRoomForTheLag() {
+        begin(3);
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.kill(1, 2);
+        List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
+        cluster.start(0);
+        cluster.runFor(60_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.kill(0);
+        start(1, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(1).writer().put("orders", "later", "v"));
+        cluster.kill(1, 2);
+
+        for (int node : List.of(1, 2)) {
+            cluster.host(node).setClockOffset(Duration.ZERO);
+            cluster.host(node).restart();
+            cluster.writeFile(node, "clock-lag", Bytes.EMPTY);
+            cluster.start(node);
+        }
+        cluster.runFor(5_000);
+        cluster.start(0);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+    }
+
+    @Test
+    void aNodeThatHasRejoinedDoesNotCountItsOldLagAtTheNextRecovery() {
+        begin(3);
+        cluster.kill(1, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.host(1).setClockOffset(Duration.ofHours(-1));
+        start(1, 2);
+        cluster.world.runUntil(() -> !cluster.host(1).disk().list("clock-lag").isEmpty());
+        assertEveryNodeFollows(0, 1, 2);
+        cluster.host(1).setClockOffset(Duration.ZERO);
+        cluster.runFor(11_000);
+
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.write("orders", "lost", 100);
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(15_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.host(1).setClockOffset(Duration.ofSeconds(-2));
+        start(1, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        assertEveryNodeFollows(0, 1, 2);
+    }
+
     @Test
     void aClockThatIsBehindStopsNoNodeWhoseLostChangesAreOlderThanTheRecovery() {
         begin(3);
