@@ -12,4 +12,5 @@ which two survivors can share. It now compares the survivor too.
 
 **Cost.** None.
 
-**Test.** `LeftOutCatalogTest`, whose cases each failed without their part of the fix.
+**Test.** `LeftOutCatalogTest`, whose cases each failed without their part of the fix. The second case's first form passed without it, since one survivor
+was the leader, whose safe point was later. It now recovers on both followers, and asserts that their safe points are equal.

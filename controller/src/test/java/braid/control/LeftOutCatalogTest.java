@@ -23,7 +23,7 @@ class LeftOutCatalogTest {
         recover(3, admin -> admin.recover(Catalog.SHARD));
         cluster.kill(3, 4, 5);
         start(0, 1, 2);
-        raiseRetention();
+        raiseRetention(0);
         cluster.kill(0, 1, 2);
         start(3, 4);
         recover(3, admin -> admin.recover(Catalog.SHARD));
@@ -39,27 +39,29 @@ class LeftOutCatalogTest {
         cluster = TestCluster.of(3);
         cluster.runFor(5_000);
         cluster.kill(0, 1, 2);
-        start(0);
-        recover(0, Admin::recoverAll);
-        cluster.kill(0);
+        start(2);
+        recover(2, Admin::recoverAll);
+        long safePoint = firstSafePointOn(2);
+        cluster.kill(2);
         start(1);
         recover(1, Admin::recoverAll);
-        start(2);
-        cluster.kill(1, 2);
+        assertThat(firstSafePointOn(1)).isEqualTo(safePoint);
         start(0);
-        raiseRetention();
-        cluster.kill(0);
-        start(1, 2);
+        cluster.kill(0, 1);
+        start(2);
+        raiseRetention(2);
+        cluster.kill(2);
+        start(0, 1);
         // Stamps that are a day ahead rise only with changes, and the next safe point must pass the setting.
         Admin winners = cluster.connect(1).admin();
         IntStream.range(0, 10).forEach(table -> cluster.await(winners.createTable("table" + table, 1)));
         cluster.runFor(15_000);
-        cluster.kill(1, 2);
+        cluster.kill(0, 1);
         start(1);
         recover(1, Admin::recoverAll);
-        start(2);
-
         start(0);
+
+        start(2);
 
         assertStoppedForTheCatalog();
     }
@@ -70,8 +72,16 @@ class LeftOutCatalogTest {
                 .allSatisfy(why -> assertThat(why).hasMessageContaining("the catalog"));
     }
 
-    private void raiseRetention() {
-        var admin = cluster.connect(0).admin();
+    private long firstSafePointOn(int node) {
+        return cluster.copy(node).recoveries().stream()
+                .filter(recovery -> recovery.shard() == Catalog.SHARD)
+                .findFirst()
+                .orElseThrow()
+                .stamp();
+    }
+
+    private void raiseRetention(int node) {
+        var admin = cluster.connect(node).admin();
         cluster.await(admin.previewSettings(Duration.ofDays(30), null, null).thenCompose(admin::changeSettings));
     }
 
