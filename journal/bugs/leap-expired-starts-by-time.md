@@ -17,6 +17,8 @@ Nodes see the same there as after a leap.
 **Left.** Two cases are **open**, and both fail aloud:
 
 - A change was saved during the leap, and the clocks then went back to before an earlier one. Starts by time fail as before.
+  A later tester found that a change saved while the shift is being recorded does the same. A shard names it as its newest, so the leap does not seem idle
+  (`WrongClocksTest.aStartByTimeWorksThoughAChangeWasSavedWhileTheShiftWasRecorded`). One that is saved a moment sooner has the leap's time, so that no better question to the shards would end this.
 - The tester's second find: a Kafka search for a time over 10 s ahead is refused once retention has passed the leap.
 
 In both, nodes see the same as if the clocks had been right at the leap's time and were behind now. Then rightly dated changes since the start have expired, and any answer but an error would skip them silently.

@@ -167,7 +167,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for the stamp of the first change after a stamp, or of the last trimmed one if that is later. It is the highest stamp if there is none. */
+    /** Asks for the stamp of the first change after a stamp, or for the very next stamp if that change is trimmed. It is the highest stamp if there is none. */
     @Tag(382)
     public record FirstChange(int shard, long after) implements ToShard<Stamped> {}
 

@@ -99,7 +99,7 @@ final class Redater {
                 }));
     }
 
-    /** Returns the first time after this one that a change has. */
+    /** Returns the first time after this one that a change may have. */
     private CompletableFuture<Long> firstTaken(Dates dates, long afterMillis, long highest) {
         return Futures.all(dates.datedAfter(afterMillis, highest).stream()
                         .map(span -> askAll(shard -> new FirstChange(shard, span.after()))
@@ -109,14 +109,14 @@ final class Redater {
                 .thenApply(firsts -> firsts.stream().reduce(Long.MAX_VALUE, Math::min));
     }
 
+    /** Only the last trimmed change is known, so any stamp before it may have had one too. */
     private static CompletableFuture<Stamped> firstChange(Shard shard, FirstChange request) {
         return shard.logs()
                 .firstStampReaching(PartitionSet.ALL, request.after(), new Moment(Long.MIN_VALUE, Stamps.NONE))
                 .thenCompose(kept -> shard.logs()
                         .earliest(PartitionSet.ALL)
-                        .thenApply(trimmed -> trimmed > request.after()
-                                ? Math.min(trimmed, kept.orElse(trimmed))
-                                : kept.orElse(Long.MAX_VALUE)))
+                        .thenApply(trimmed ->
+                                trimmed > request.after() ? request.after() + 1 : kept.orElse(Long.MAX_VALUE)))
                 .thenApply(Stamped::new);
     }
 

@@ -21,6 +21,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.shard.ShardProtocol.ClockRead;
+import braid.shard.ShardProtocol.NewestChange;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -312,6 +313,38 @@ class WrongClocksTest extends Story {
                 .hasMessageContainingAll("retention has removed", "clocks went back");
     }
 
+    /** The shard's last trimmed change is the leap's, and says nothing of the one before. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void norIfThatChangeExpiredDuringTheLeap(boolean idleLeapBefore, boolean idleLeapAfter) {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        pass(2);
+        Instant before = now();
+        pass(1);
+        save(keyIn(0));
+        if (idleLeapBefore) {
+            leapAndGoBackTo(Duration.ofHours(-1));
+        }
+        leapUntilItsChangeHasExpired();
+        setAllClocks(Duration.ofHours(-1), false);
+        pass(3);
+        save(keyIn(0));
+        if (idleLeapAfter) {
+            leapAndGoBackTo(Duration.ofHours(-2));
+        }
+        setAllClocks(Duration.ZERO, false);
+        pass(3);
+        save(keyIn(0));
+
+        assertRefused(
+                ErrorCode.CURSOR_EXPIRED,
+                () -> read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()));
+        assertRefused(
+                ErrorCode.CURSOR_EXPIRED,
+                () -> world.await(
+                        cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, before.toEpochMilli()))));
+    }
+
     @Test
     void aStartAfterTheLastChangeSkipsNoneThatClocksWhichWereBehindHaveMisdatedSince() {
         start(3, 2, 20, 1);
@@ -458,6 +491,41 @@ class WrongClocksTest extends Story {
     }
 
     @ExpectedToFail
+    void aStartByTimeWorksThoughAChangeWasSavedWhileTheShiftWasRecorded() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        save(keyIn(0));
+        setAllClocks(YEAR, false);
+        pass(3);
+        read(ReadOptions.feed("changes").untilNow());
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof NewestChange ? 2_500_000 : 0));
+        setAllClocks(Duration.ofMinutes(-1), false);
+        save(2, this::keyIn);
+        await(() -> leadMillis() > 0);
+        setAllClocks(Duration.ZERO, false);
+        pass(60);
+
+        assertThatCode(() ->
+                        read(ReadOptions.feed("changes").from(Start.at(now())).untilNow()))
+                .as(SYMPTOM)
+                .doesNotThrowAnyException();
+    }
+
+    @ExpectedToFail
+    void aStartByTimeWorksAfterALeapThatOutlastedRetention() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        leapUntilItsChangeHasExpired();
+        setAllClocks(Duration.ZERO, false);
+        save(keyIn(0));
+        pass(3);
+
+        assertThatCode(() ->
+                        read(ReadOptions.feed("changes").from(Start.at(now())).untilNow()))
+                .as(SYMPTOM)
+                .doesNotThrowAnyException();
+    }
+
+    @ExpectedToFail
     void aKafkaSearchForAFutureTimeFindsNoneOnceALeapHasExpired() {
         leapWithAChangeAndLetItExpire(Duration.ZERO);
         long soon = cluster.operatorHost.loop().wallMicros() / 1000 + 60_000;
@@ -496,11 +564,23 @@ class WrongClocksTest extends Story {
 
     /** A reader carries the stamps into the next year, and nothing is saved there. */
     private void leapAndGoBackTo(Duration offset) {
+        long lead = leadMillis();
         setAllClocks(YEAR, false);
         pass(3);
         read(ReadOptions.feed("changes").untilNow());
         setAllClocks(offset, false);
-        await(() -> cluster.datings().stream().anyMatch(dates -> dates.leadMillis() > YEAR.toMillis() / 2));
+        await(() -> leadMillis() > lead + YEAR.toMillis() / 2);
+    }
+
+    private void leapUntilItsChangeHasExpired() {
+        setAllClocks(YEAR, false);
+        pass(3);
+        save(keyIn(0));
+        pass(40);
+    }
+
+    private long leadMillis() {
+        return cluster.datings().stream().mapToLong(Dates::leadMillis).max().orElse(0);
     }
 
     private Instant now() {
