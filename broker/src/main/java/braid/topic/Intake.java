@@ -289,9 +289,13 @@ final class Intake {
                     .max()
                     .orElse(-1);
             puts.add(Producers.lossOfMarks(uptime(), throughOwn + 1));
-        } else if (IntStream.range(0, context.catalog().shards()).anyMatch(recovered)) {
-            puts.add(Producers.lossOfChanges(uptime()));
         }
+        news.stream()
+                .filter(recovery ->
+                        IntStream.range(0, context.catalog().shards()).anyMatch(recovery::concerns))
+                .mapToInt(all::lastIndexOf)
+                .max()
+                .ifPresent(last -> puts.add(Producers.lossOfChanges(uptime(), last + 1)));
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches().stream()
                     .filter(part -> !own && !recovered.test(part.shard()))

@@ -158,8 +158,8 @@ final class Producers {
     }
 
     /** Returns the put after which no earlier mark proves that a batch is saved. */
-    static Put lossOfChanges(long now) {
-        return new Put(LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, 0)));
+    static Put lossOfChanges(long now, int recoveries) {
+        return new Put(LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
     }
 
     /** The same, but nor does an earlier mark, or the lack of one, prove that a batch is not saved. */
@@ -260,16 +260,21 @@ final class Producers {
         }
         Register stored = shard.registers().get(key);
         Register lostMarks = shard.registers().get(LOST_MARKS);
+        Register lostChanges = shard.registers().get(LOST_CHANGES);
         if (stored == null) {
             boolean goesOn =
                     batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
-            if (!goesOn && lostMarks != null && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
+            if (!goesOn && lostMarks != null && beganBefore(batch.producer(), lostMarks)) {
                 throw fenceWithoutAMark(key, batch, lostMarks, now);
             }
             if (!goesOn && mayBeForgotten(key, batch)) {
                 throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
                         ? fenceForgotten(key, batch, now)
                         : outOfTurn(batch);
+            }
+            if (batch.sequence() == 0 && lostChanges != null && beganBefore(batch.producer(), lostChanges)) {
+                // It may have lost records in a partition to which it never writes again.
+                throw fence(key, batch, 1, Doubt.NONE, now);
             }
             return new Mark(
                     batch.producer(),
@@ -285,7 +290,7 @@ final class Producers {
         if (isAfter(lostMarks, stored)) {
             throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
         }
-        if (isAfter(shard.registers().get(LOST_CHANGES), stored)) {
+        if (isAfter(lostChanges, stored)) {
             throw fence(
                     key,
                     batch,
@@ -445,6 +450,10 @@ final class Producers {
     private @Nullable Mark find(String key) {
         Register stored = shard.registers().get(key);
         return changed.getOrDefault(key, stored == null ? null : markIn(stored));
+    }
+
+    private static boolean beganBefore(long producer, Register loss) {
+        return recoveriesBefore(producer) < lossIn(loss).recoveries;
     }
 
     private static int recoveriesBefore(long producer) {

@@ -6,6 +6,7 @@ import braid.client.ReadOptions;
 import braid.link.LinkProtocol.Failure;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Table;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -57,6 +58,30 @@ final class LostBatchesTest extends Story {
     }
 
     @Test
+    void aProducerIsToldOfItsLossOnceInAPartitionThatItBeginsAndANewOneIsNot() {
+        Table others = cluster.createTable("others", 30, "");
+        recoverFrom(saveWithoutASurvivor());
+
+        assertThat(produceTo(others, producer, 0, 1)).contains(ErrorCode.OUT_OF_ORDER);
+        assertThat(produceTo(others, producer, 0, 0)).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produceTo(others, producer, 0, 0)).as("a retry").contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produceTo(others, producer, 1, 0)).isEmpty();
+        assertThat(produceTo(others, newProducer(), 0, 0)).isEmpty();
+        assertThat(read(ReadOptions.feed("others").untilNow())).hasSize(2);
+    }
+
+    /** An intake that has had no batch yet learns of both recoveries at once. */
+    @Test
+    void aProducerThatBeganBetweenTheIntakesRecoveryAndAnotherIsTold() {
+        recoverFrom(followerOf(INTAKE), INTAKE);
+        producer = newProducer();
+        recoverFrom(followerOf(1));
+
+        assertThat(produce(0, 0)).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(1, 0)).isEmpty();
+    }
+
+    @Test
     void aProducerThatWasToldGoesOnAfterItIsForgotten() {
         recoverFrom(saveWithoutASurvivor());
         assertThat(untilAnswered(0, 1)).contains(ErrorCode.WRITER_FORGOTTEN);
@@ -86,11 +111,15 @@ final class LostBatchesTest extends Story {
     }
 
     private void recoverFrom(SimNode survivor) {
-        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        recoverFrom(survivor, 1);
+    }
+
+    private void recoverFrom(SimNode survivor, int shard) {
+        cluster.replicasOf(shard).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
         network.blackHoleConnections(survivor.name());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(cluster.operator.admin().recover(shard));
         pass(2);
     }
 
@@ -125,6 +154,11 @@ final class LostBatchesTest extends Story {
 
     private Optional<ErrorCode> produce(int epoch, int sequence, String value) {
         return send(List.of(batch(producer, epoch, sequence, value)));
+    }
+
+    private Optional<ErrorCode> produceTo(Table table, long id, int epoch, int sequence) {
+        Bytes record = batch(id, epoch, sequence, "value").changes();
+        return send(List.of(new ProducerBatch(table.id(), 0, id, epoch, sequence, 1, record)));
     }
 
     /** Returns the first batch's refusal, if any. */
