@@ -17,6 +17,7 @@ a client that asks nothing before it writes. On a cluster without security the h
 
 **What remains.** If an answer, as to a request for metadata, reaches a client that has closed with bytes unsent, its own kernel drops them. The node cannot see that close, which is
 behind those bytes. In the tester's case that hit 3 producers and cost 4,370 records, and with 600 producers it hit 53 and cost 79,041. The manual says so.
+[Other losses](producer-without-acks-loses-records.md) are open too.
 
 **Elsewhere.** HTTP and native writers await answers, so their writes are meant to end with their connection.
 

@@ -12,6 +12,11 @@ at that time when the group resumes. If it lay beyond, the group starts at that 
 **Cost.** Two more lookups for each such offset, until it is committed anew. If the clock of the group's shard was over 2 s behind at the last commit,
 a sound group can get that much again.
 
-**Limits.** The date is too late if an earlier release wrote the record again after the topic had grown. Nothing that is stored then tells the offset from a sound one.
+**Open.** The simulation shows two cases in which the group still resumes at 4.
 
-**Test.** `KafkaStartsTest.offsetThatAnEarlierReleaseStoredBeyondTheEndSkipsNothing`.
+- An earlier release wrote the record again after the topic had grown, so the date is too late. No fix is possible: the record then has the same bytes as that of a group which read four records.
+- The partition's shard has no majority when the group resumes, so the offset is given out unchecked. That also hits one that this release stored [during an outage](dead-shard-stalled-healthy-partitions.md).
+  A refusal would stop every consumer that has committed in the outage, in its healthy partitions too, which is the bug that unchecked commits fixed.
+
+**Tests.** `KafkaStartsTest.offsetThatAnEarlierReleaseStoredBeyondTheEndSkipsNothing`. Its `anOldOffsetBeyondTheEndSkipsNothingThoughItsGroupWasStoredAgain` and
+`anUncheckedOffsetBeyondTheEndSkipsNothingThoughItsGroupResumesInAnOutage` are expected to fail.

@@ -16,6 +16,6 @@ the first history then named a record of the second, an HTTP writer went on unaw
 instead of 16, and a writer's has 72 instead of 52. A writer from before another shard's recovery takes one more request to its own node for each write.
 
 **Kafka producers.** An idempotent one's id has only the count. In a partition that it has written to, its sequence number shows the loss: it is refused as out of order for 10 s, and then told.
-Its first batch in another partition is not checked against the lost history.
+Its first batch in another partition is not checked against the lost history. That [is open](producer-not-told-in-a-new-partition.md).
 
 **Tests.** `RepeatedCountsTest`, and `LostFactsTest.aShardGivesBackTheLostRecordsOfOthersWhichItsClientsHaveCounted`.

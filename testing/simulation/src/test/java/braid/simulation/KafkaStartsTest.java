@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.SeekOptions;
@@ -228,6 +229,37 @@ final class KafkaStartsTest extends Story {
         save(10, i -> keyOfStream(i % 2));
 
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
+    }
+
+    /** The record's last write is the only date that its offsets have. */
+    @ExpectedToFail
+    void anOldOffsetBeyondTheEndSkipsNothingThoughItsGroupWasStoredAgain() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        storeUnchecked(2, 4);
+        pass(5);
+        save(10, i -> keyOfStream(i % 2));
+        storeUnchecked(7, 4);
+
+        assertThat(starts(TOPIC)).as(SYMPTOM).containsExactly(7L, 2L);
+    }
+
+    @ExpectedToFail
+    void anUncheckedOffsetBeyondTheEndSkipsNothingThoughItsGroupResumesInAnOutage() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        stallSecondPartition();
+        commit(TOPIC, "", 2, 4);
+        resume();
+        save(10, i -> keyOfStream(i % 2));
+        assertThat(starts(TOPIC)).containsExactly(2L, 2L);
+        stallSecondPartition();
+        var during = fetch(TOPIC).topics().get(0).partitions().get(1);
+        resume();
+
+        assertThat(during.committedOffset()).as(SYMPTOM).isLessThanOrEqualTo(2);
     }
 
     @Test
@@ -493,6 +525,15 @@ final class KafkaStartsTest extends Story {
         return partitions.stream()
                 .map(OffsetFetchResponsePartition::committedOffset)
                 .toList();
+    }
+
+    /** Commits as release 0.3.0 did. */
+    private void storeUnchecked(long first, long second) {
+        List<KafkaOffset> offsets = List.of(
+                new KafkaOffset(TOPIC, 0, first, "", changes.identity(), 0),
+                new KafkaOffset(TOPIC, 1, second, "", changes.identity(), 0));
+        var record = new KafkaGroup(stored().revision(), List.of(), offsets, Bytes.EMPTY);
+        world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
     }
 
     private KafkaGroup stored() {

@@ -1,10 +1,12 @@
 package braid.simulation;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Table;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -103,11 +105,31 @@ final class RepeatedCountsTest extends Story {
         assertThat(refusal).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
+    /** A producer's id has only the count, which a second restore of one backup repeats too. */
+    @ExpectedToFail
+    void aKafkaProducerFromBetweenTwoRestoresIsToldInAPartitionThatItBegins() {
+        start(3, 2, 20, 1);
+        Table others = cluster.createTable("others", 20, "");
+        var backup = backUp();
+        restore(backup, Duration.ZERO);
+        long producer = world.await(cluster.operator.call(new NewProducer())).id();
+        assertThat(produce(producer, 0)).isNull();
+
+        restore(backup, Duration.ZERO);
+
+        assertThat(end().changes()).isZero();
+        assertThat(produce(others, producer, 0)).as(SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
     private @Nullable ErrorCode produce(long producer, int sequence) {
+        return produce(orders, producer, sequence);
+    }
+
+    private @Nullable ErrorCode produce(Table table, long producer, int sequence) {
         ByteWriter record = new ByteWriter();
         long now = cluster.operatorHost.loop().wallMicros() / 1000;
         ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(0)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, now);
-        var batch = new ProducerBatch(orders.id(), 0, producer, 0, sequence, 1, record.view());
+        var batch = new ProducerBatch(table.id(), 0, producer, 0, sequence, 1, record.view());
         var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
                 .outcomes()
                 .get(0)
