@@ -14,7 +14,7 @@ all the entries of its next stamp, so none waits for another while it holds room
 **Cost.** Such an entry takes one more round trip, and is read twice. While the room is full, readers of large entries
 wait for each other; a stalled one gives its room back after about a second. The link's protocol has a new message and field.
 
-**Left.** The credit for small entries (1 MiB a merger) and the pages that a flow has fetched ahead are still bounded for
-each reader, not for the node.
+**Left.** The credit for small entries (1 MiB a merger) and the pages that a flow has fetched ahead were still bounded for
+each reader, not for the node. That [ended a node too](slow-readers-of-many-feeds.md).
 
 **Test.** `LargeEntriesTest`: twenty mergers held 633 MB before, and under 64 MiB now.

@@ -192,6 +192,14 @@ final class Flow implements PageSource.Sink {
                 && subscribers.stream().noneMatch(Subscriber::canSend);
     }
 
+    long takenAt() {
+        return takenAt;
+    }
+
+    long fetchedBytes() {
+        return source.fetchedBytes();
+    }
+
     /** Drops old pages. Those who still needed them fall off, and find another flow when they can take more. */
     void trim() {
         Position start = ring.start();

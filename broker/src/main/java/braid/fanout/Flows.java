@@ -11,6 +11,7 @@ import braid.model.Page;
 import braid.model.Position;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * goes on a flow that covers its position. One that has fallen behind gets a new flow, or waits for its turn or for its
  * {@link SharedRead}.
  *
- * <p>Memory stays bounded however many readers stall: the rings have a budget, a flow that nobody takes from is closed,
+ * <p>Memory stays bounded however many readers stall: the rings have a budget, and so has what waits for slow readers,
+ * a flow that nobody takes from is closed,
  * and those that trail another of their topic, or wait for a reader to come back, are limited in number.
  */
 final class Flows {
@@ -33,6 +35,12 @@ final class Flows {
     private static final long MAX_TRAILING_RING_BYTES = 1 << 20;
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
+
+    /** For what has been fetched ahead by all flows whose subscribers can take nothing just now. */
+    private static final int WAITING_PART_OF_HEAP = 8;
+
+    /** That is checked at each sweep, and sooner if this part of the heap has come in pages. */
+    private static final int UNCHECKED_PART_OF_HEAP = 64;
 
     /** Readers that come in a crowd wait this long for the rest of it, so that the hindmost is known. */
     private static final long CROWD_MICROS = 20_000;
@@ -60,6 +68,7 @@ final class Flows {
     /** How many subscribers are behind and want to read. Each sweep counts them anew. */
     private int laggards;
 
+    private long uncheckedBytes;
     private boolean placingSoon;
     private Loop.@Nullable Timer crowdTimer;
 
@@ -114,6 +123,11 @@ final class Flows {
         }
         flow.sharedRead.join(flow);
         dispatcher.onPage(flow, page, trails);
+        uncheckedBytes += page.weight();
+        if (uncheckedBytes > context.host().heapBytes() / UNCHECKED_PART_OF_HEAP) {
+            uncheckedBytes = 0;
+            loop().execute(this::limitWaitingFlows);
+        }
     }
 
     void forget(Flow flow) {
@@ -280,8 +294,25 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
-
+        limitWaitingFlows();
         placeQueuedSoon();
+    }
+
+    /** Closes those that have waited longest. Their subscribers get new flows when they can take more. */
+    private void limitWaitingFlows() {
+        long now = now();
+        List<Flow> waiting = all.stream()
+                .filter(flow -> flow.hasSubscribers() && flow.isStalledSince(now))
+                .sorted(Comparator.comparingLong(Flow::takenAt).reversed())
+                .toList();
+        long room = context.host().heapBytes() / WAITING_PART_OF_HEAP;
+        for (Flow flow : waiting) {
+            if (room > 0) {
+                room -= flow.fetchedBytes();
+            } else {
+                flow.subscribers().forEach(Subscriber::fallOff);
+            }
+        }
     }
 
     /** One place will do for all of a topic who wait, and none for those whose shared read is coming. */

@@ -42,6 +42,11 @@ final class Upstream extends IncomingSubscription implements PageSource {
     }
 
     @Override
+    public long fetchedBytes() {
+        return held();
+    }
+
+    @Override
     protected Message subscription(int id, int credit) {
         return new Subscribe(id, view, position, lineage, credit);
     }

@@ -106,6 +106,11 @@ public final class Merger implements PageSource {
     }
 
     @Override
+    public long fetchedBytes() {
+        return heldBytes() + WINDOW_BYTES - credit;
+    }
+
+    @Override
     public void await(long stamp) {
         if (stamp > awaited) {
             awaited = stamp;

@@ -21,6 +21,9 @@ public interface PageSource {
     /** Says that pages of this weight have been passed on. */
     void release(int weight);
 
+    /** Returns the weight of all that has been fetched and not released, in pages or not. */
+    long fetchedBytes();
+
     /** Asks for a page at each step of progress up to a stamp, even with no change in it. */
     void await(long stamp);
 
