@@ -21,7 +21,7 @@ Only receipts that may be stripped now count.
 receipts, which is 400,000 to a million numbers; with 1 GB it keeps the million up to about 20 replicas a node. Beyond that a wide batch's retry is answered from history (HTTP)
 or with `WRITER_FORGOTTEN` (the library), as it was beyond a million.
 
-**What is left.** Receipts of up to 100 numbers are never stripped, so 10,000 such writers can take about 4 MB a shard. Behind a disk that stays full, or that hangs for history files but not for the journal, a replica can still apply a window every 5 s.
-A disk that stays hung [was dealt with later](hung-disk-filled-the-heap.md).
+**What is left.** Receipts of up to 100 numbers are never stripped, so 10,000 such writers can take about 4 MB a shard. Behind a disk that hangs for history files but not for the journal, a replica can still apply a window every 5 s. That was not tried.
+A disk that stays [hung](hung-disk-filled-the-heap.md) or [full](full-disk-filled-the-heap.md) was dealt with later.
 
 **Test.** `TinyChangesTest`, and `ProducerStatesTest.receiptsKeepToTheRoomThatTheLogGivesThem`.

@@ -352,12 +352,17 @@ final class HostedReplica implements Replica {
     /** No entry can help a hung disk, so a pause lasts as long as that does. */
     private void limitPause(CompletableFuture<?> over, Runnable resume) {
         node.loop().schedule(LONGEST_PAUSE_MICROS, () -> {
-            if (!over.isDone() && !removed && node.commits().isHung()) {
+            if (!over.isDone() && !removed && (node.commits().isHung() || isLeftBehindOnFullDisk())) {
                 limitPause(over, resume);
             } else {
                 resume.run();
             }
         });
+    }
+
+    /** It has no readers, and its leader tells it of trims, so nothing waits for its entries. */
+    private boolean isLeftBehindOnFullDisk() {
+        return node.commits().isFull() && raft.role() == Role.FOLLOWER && leader() != NO_LEADER && !raft.isInTouch();
     }
 
     /** Its log may keep up, but its readers would get nothing more. */

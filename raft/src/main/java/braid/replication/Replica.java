@@ -71,7 +71,8 @@ public interface Replica {
 
     /**
      * Applies no further entry until something is done, but for a few seconds at most: what it waits for may itself need an
-     * entry, as a full disk needs a trim. Only while the disk is hung does it last longer, and the replica is then out of touch.
+     * entry, as a full disk needs a trim. It lasts longer only while the disk is hung, or is full and the others have left the
+     * replica behind. The replica is then out of touch.
      */
     void pauseApplying(CompletableFuture<?> until);
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk that stays hung under tiny changes in many partitions, whose index takes many times their size. */
+/** A disk that stays hung or full under tiny changes in many partitions, whose index takes many times their size. */
 class HungDiskTest extends Story {
     private static final long HEAP = 16 << 20;
 
@@ -50,6 +50,23 @@ class HungDiskTest extends Story {
         long last = SimCluster.shardOn(leaderOf(0), 0).closedStamp();
         hung.host.disk().setStalled(false);
         await(() -> SimCluster.shardOn(hung, 0).closedStamp() >= last);
+        awaitHealth();
+    }
+
+    @Test
+    void soDoesOneWhoseDiskStaysFull() {
+        SimNode full = followerOf(0);
+        full.host.disk().fill(0);
+
+        for (int round = 0; round < 80; round++) {
+            write(2_000);
+        }
+        pass(30);
+
+        assertThat(SimCluster.shardOn(full, 0).logs().waitingIndexBytes()).isLessThan(HEAP / 3);
+        long last = SimCluster.shardOn(leaderOf(0), 0).closedStamp();
+        full.host.disk().makeRoom();
+        await(() -> SimCluster.shardOn(full, 0).closedStamp() >= last);
         awaitHealth();
     }
 
