@@ -9,6 +9,7 @@ So was a write to a shard's only voter, whose neighbour had died between its fir
 
 **Fix.** A leader that needs another voter always waits for the reading. A shard's only voter believes its clock once all neighbours are silent, as it does if it has heard none.
 
-**Cost.** Such a voter's clock is believed even if it is ahead.
+**Cost.** Such a voter's clock is believed even if it is ahead. Its changes then get that time, as on a cluster of one node. Nothing is deleted early, since
+[files age by running time](clocks-trimmed-fresh-changes.md): in `RestartTimesTest.itTrimsNothingFreshThoughThatClockIsAYearAhead` all changes stay, also after the clock is set right.
 
 **Tests.** `RestartTimesTest.norDoesAPauseOfAllNodesBeforeTheFirstReading` and `aShardsOnlyVoterGoesByItsClockIfTheNeighbourDiesBeforeItIsRead`, which both failed without the fix.

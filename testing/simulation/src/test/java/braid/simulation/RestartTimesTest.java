@@ -8,12 +8,13 @@ import braid.client.Start;
 import braid.protocol.WriteProtocol;
 import braid.shard.ShardProtocol.ClockRead;
 import braid.simulation.check.Write;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** A node that starts believes its clock only once it has compared it with another's. No clock is wrong here. */
+/** A node that starts believes its clock only once it has compared it with another's. */
 final class RestartTimesTest extends Story {
     @Test
     void aWriteIsNotDatedBeforeTheOutageThoughItsLeaderHasReadNoClockYet() {
@@ -82,6 +83,42 @@ final class RestartTimesTest extends Story {
     @Test
     void aShardsOnlyVoterGoesByItsClockIfTheNeighbourDiesBeforeItIsRead() {
         start(3, 2, 20, 1);
+        Instant back = restartAnOnlyVoterWhoseNeighbourDies(Duration.ZERO);
+
+        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "key", "value"));
+
+        assertThat(changesSince(back)).hasSize(1);
+    }
+
+    @Test
+    void itTrimsNothingFreshThoughThatClockIsAYearAhead() {
+        start(3, 2, 20, 1);
+        putMany("before");
+        pass(1);
+        restartAnOnlyVoterWhoseNeighbourDies(Duration.ofDays(365));
+        putMany("ahead");
+        pass(300);
+        assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
+                .hasSize(600)
+                .last()
+                .satisfies(change -> assertThat(change.time()).isAfter(now().plus(Duration.ofDays(364))));
+
+        node(2).setClockOffset(Duration.ZERO);
+        putMany("after");
+        pass(300);
+        assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
+                .hasSize(900);
+    }
+
+    /** Writes enough to end several history files. */
+    private void putMany(String prefix) {
+        var application = cluster.client(cluster.newHost("application"));
+        for (int i = 0; i < 300; i++) {
+            world.await(application.writer().put("orders", prefix + i, world.noise(500)));
+        }
+    }
+
+    private Instant restartAnOnlyVoterWhoseNeighbourDies(Duration clockOffset) {
         node(0).host.crash();
         node(1).host.crash();
         pass(4);
@@ -96,15 +133,13 @@ final class RestartTimesTest extends Story {
                 wire.accept(envelope, 0);
             }
         });
+        node(2).setClockOffset(clockOffset);
         node(2).restart();
         node(0).restart();
         await(hasAsked::get);
         node(0).host.crash();
         pass(5);
-
-        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "key", "value"));
-
-        assertThat(changesSince(back)).hasSize(1);
+        return back;
     }
 
     private Instant stopAllForAMinute() {
