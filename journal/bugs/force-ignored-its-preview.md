@@ -22,7 +22,7 @@ before it answers. With a damaged file it refuses `--force` until the next previ
 
 **What is left.** A node that was down during the preview, or could not save it and has restarted, takes `--force` as if there had been none. That is **open**: if those that
 were told are down, only the operator knows of the preview, so `--force` would have to name it. The known issue is
-`KnownIssuesTest.aRecoveryIsHeldToAPreviewThatItsNodeHasMissed`. Without a preview, a longer stall still passes for a loss.
+`KnownIssuesTest.aRecoveryIsHeldToAPreviewThatItsNodeHasMissed`. Without a preview, a longer stall [still passes for a loss](force-gives-up-a-stalled-survivor.md).
 
 **Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised`, `alsoIfTheWorseSurvivorHasRestartedSince`, `aNodeWhoseRecordOfThePreviewIsDamagedAsksForAnother`,
 `aPreviewWaitsForNoHungDisk`, `aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview` and `aSecondPreviewLetsTheOperatorGiveUpMore`.

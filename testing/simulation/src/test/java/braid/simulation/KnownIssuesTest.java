@@ -392,6 +392,24 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
+    void aRecoveryWithoutAPreviewKeepsTheWritesOfASurvivorThatStalls() {
+        start(3, 2, 20, 1);
+        node(2).host.kill();
+        world.await(cluster.operator.writer().put("orders", "key", "value"));
+        node(0).host.kill();
+        node(1).host.pause();
+        world.schedule(10_000_000, node(1).host::resume);
+        node(2).restart();
+        var forced = cluster.client(cluster.newHost("admin")).admin().recoverAll();
+        await(forced::isDone);
+        pass(20);
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
+                .as(SYMPTOM)
+                .hasSize(1);
+    }
+
+    @ExpectedToFail
     void aRecoveryIsHeldToAPreviewThatItsNodeHasMissed() {
         start(3, 2, 20, 1);
         node(2).host.kill();
