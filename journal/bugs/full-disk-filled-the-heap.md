@@ -10,6 +10,6 @@ beside 95 MB on a sound node. It then stayed there, since a full follower takes 
 **Fix.** The pause goes on while the disk is full and the others have left the follower behind. It then has no readers, and its leader tells it of trims.
 The same run stayed at 153 MB, and the node caught up once it had room.
 
-**Left.** [Its sound peers can run out of memory](full-disk-ends-tight-peers.md).
+**Left.** These runs also showed [a bug that needs no full disk](wide-flood-ends-small-heaps.md).
 
 **Test.** `HungDiskTest.soDoesOneWhoseDiskStaysFull`, which fails without the fix.
