@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `KafkaSecurityTest.aRefusedHandshakeIsLogged`, with a wrong mechanism, which takes the same path.
+**Test.** `KafkaSecurityTest.aRefusedHandshakeIsLoggedInOneLine`, with a wrong mechanism, which takes the same path.

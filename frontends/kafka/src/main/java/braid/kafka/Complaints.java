@@ -9,6 +9,7 @@ final class Complaints {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaFrontend.class);
     private static final long PERIOD_MICROS = 10_000_000;
     private static final int LINES_A_PERIOD = 20;
+    private static final int LINE_LENGTH = 2_000;
 
     private final Loop loop;
     private long period;
@@ -23,7 +24,12 @@ final class Complaints {
         lines = now == period ? lines + 1 : 1;
         period = now;
         if (lines <= LINES_A_PERIOD) {
-            LOG.warn("The Kafka client at {} {}", connection.host(), what);
+            LOG.warn("The Kafka client at {} {}", connection.host(), asOneLine(what));
         }
+    }
+
+    /** A complaint quotes names that the client chose. */
+    private static String asOneLine(String text) {
+        return text.substring(0, Math.min(text.length(), LINE_LENGTH)).replaceAll("\\p{Cc}", "?");
     }
 }

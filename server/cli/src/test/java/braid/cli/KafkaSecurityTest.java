@@ -42,8 +42,10 @@ final class KafkaSecurityTest extends SecuredFixture {
     }
 
     @Test
-    void aRefusedHandshakeIsLogged() throws IOException {
+    void aRefusedHandshakeIsLoggedInOneLine() throws IOException {
         Map<String, Object> scram = Map.of(
+                "client.id",
+                "first\nsecond",
                 "sasl.mechanism",
                 "SCRAM-SHA-256",
                 "sasl.jaas.config",
@@ -53,6 +55,7 @@ final class KafkaSecurityTest extends SecuredFixture {
                 assertThatThrownBy(consumer::listTopics).isInstanceOf(UnsupportedSaslMechanismException.class);
             }
         }
+        assertThat(Files.readString(cluster.nodes.log(1))).contains("(first?second) cannot log in");
     }
 
     @Test
