@@ -33,7 +33,8 @@ public final class Lineages {
                 (shard, read) -> completedFuture(new SessionOpened(
                         shard.closedStamp(),
                         catalog.recoveries().size(),
-                        shard.tenure().now())));
+                        shard.tenure().now(),
+                        shard.sessions().forgottenThrough())));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)

@@ -129,6 +129,10 @@ final class ProducerStates {
         return new Saved(forgottenThrough, saved, byCountOnly);
     }
 
+    long forgottenThrough() {
+        return forgottenThrough;
+    }
+
     void forgetByCountOnly() {
         byCountOnly = true;
     }

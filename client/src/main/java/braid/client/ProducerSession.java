@@ -35,7 +35,7 @@ final class ProducerSession {
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
-    /** Well within the time for which a shard remembers a silent session. */
+    /** After so long a silence a session first asks whether the shard may have forgotten it. */
     private static final long IDLE_MICROS = 300_000_000;
     /** The shard keeps the outcome of every batch in flight. */
     private static final int MAX_BATCHES = 16;
@@ -84,6 +84,7 @@ final class ProducerSession {
     private @Nullable SessionOpened opened;
     private long id;
     private long lastNumber;
+    private long lastStamp;
     /** Where the present attempt went. A refusal from anywhere else is stale. */
     private @Nullable Link link;
 
@@ -91,8 +92,8 @@ final class ProducerSession {
     private boolean windowWasFull;
     private boolean opening;
 
-    /** Whether the shard may have been recovered by force, and takes no batch until the session has heard of it. */
-    private boolean fenced;
+    /** Whether the shard may have been recovered by force or have forgotten the session, which must ask before it sends. */
+    private boolean stale;
 
     private boolean paused;
     private long savedAt;
@@ -125,7 +126,7 @@ final class ProducerSession {
             route.avoidLostNode();
             waitingSince = loop.nowMicros();
             if (waitingSince - savedAt > IDLE_MICROS) {
-                opened = null;
+                stale = true;
             }
         }
         waiting.add(write);
@@ -133,11 +134,11 @@ final class ProducerSession {
     }
 
     /**
-     * Opens the session before it is needed, if it is not open or soon will not be. A failure costs only that head
-     * start.
+     * Opens the session before it is needed, if it is not open, or is unused and soon stale. A failure costs only that
+     * head start.
      */
     void openAhead() {
-        if (isIdle() && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
+        if (isIdle() && (opened == null || (lastNumber == 0 && loop.nowMicros() - savedAt > IDLE_MICROS / 2))) {
             long before = id;
             Futures.whenDone(
                     loop,
@@ -162,7 +163,7 @@ final class ProducerSession {
         }
         Link through = route.link();
         link = through;
-        if (opened == null || fenced) {
+        if (opened == null || stale) {
             open(through);
             return;
         }
@@ -210,6 +211,7 @@ final class ProducerSession {
                 return;
             }
             InFlight saved = inFlight.remove();
+            lastStamp = answer.stamp();
             onProgress();
             window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
             outcomes.save(saved.writes, answer);
@@ -319,9 +321,9 @@ final class ProducerSession {
     }
 
     private void onOpened(SessionOpened answer) {
-        fenced = false;
+        stale = false;
         deadlines.onInTime(answer.time(), loop.nowMicros());
-        if (opened != null && !inFlight.isEmpty()) {
+        if (opened != null && (!inFlight.isEmpty() || canShowALoss(opened, answer))) {
             opened = new SessionOpened(opened.since(), answer.recoveries());
             return;
         }
@@ -329,6 +331,11 @@ final class ProducerSession {
         id = loop.random().nextLong();
         lastNumber = 0;
         onProgress();
+    }
+
+    /** Only a session's own numbers show a shard that it has lost its batches. So it ends only if it may have been forgotten with none lost. */
+    private boolean canShowALoss(SessionOpened before, SessionOpened now) {
+        return lastNumber > 0 && (now.forgottenThrough() < lastStamp || now.recoveries() != before.recoveries());
     }
 
     /**
@@ -414,7 +421,7 @@ final class ProducerSession {
             abandon(loss);
             failWritesToLostTables(loss);
         } else if (why.code() == ErrorCode.FENCED) {
-            fenced = true;
+            stale = true;
             inFlight.forEach(each -> each.answer = null); // What was saved and not yet reported may be lost.
             startOver(MIN_PAUSE_MICROS);
         } else {

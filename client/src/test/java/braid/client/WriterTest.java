@@ -11,6 +11,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -42,6 +43,7 @@ class WriterTest {
     private final List<Received> received = new ArrayList<>();
     private final List<String> saved = new ArrayList<>();
     private final Map<Long, List<Ack>> receipts = new HashMap<>();
+    private long forgottenThrough;
     private BiFunction<String, Batch, Ack> answer = (node, batch) -> save(batch);
     private final ScriptedCluster cluster = new ScriptedCluster(this::script);
     private final World world = cluster.world;
@@ -197,7 +199,7 @@ class WriterTest {
     }
 
     @Test
-    void anIdleSessionIsReplacedBeforeTheShardCanForgetIt() {
+    void anIdleSessionIsReplacedOnlyIfTheShardMayHaveForgottenIt() {
         world.await(writer.put("orders", "key", "1"));
         long first = lastSession();
         world.runFor(Duration.ofMinutes(4));
@@ -206,6 +208,11 @@ class WriterTest {
 
         world.runFor(Duration.ofMinutes(6));
         world.await(writer.put("orders", "key", "3"));
+        assertThat(lastSession()).isEqualTo(first);
+
+        forgottenThrough = 1;
+        world.runFor(Duration.ofMinutes(6));
+        world.await(writer.put("orders", "key", "4"));
         assertThat(lastSession()).isNotEqualTo(first);
     }
 
@@ -321,7 +328,9 @@ class WriterTest {
                         List.of(new WriteProtocol.Route(0, ScriptedCluster.ADDRESSES)),
                         false,
                         new Time(world.host(node).loop().wallMicros(), TICK_MICROS, 1))));
-        dispatcher.serve(OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, 0)));
+        dispatcher.serve(
+                OpenSession.class,
+                (link, open) -> completedFuture(new SessionOpened(1, 0, LeaderTime.UNKNOWN, forgottenThrough)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));
             List<Ack> acks = new ArrayList<>();

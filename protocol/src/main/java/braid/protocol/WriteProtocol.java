@@ -68,11 +68,15 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time. */
+    /**
+     * A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time.
+     *
+     * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
+     */
     @Tag(13)
-    public record SessionOpened(long since, int recoveries, LeaderTime time) implements Message {
+    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough) implements Message {
         public SessionOpened(long since, int recoveries) {
-            this(since, recoveries, LeaderTime.UNKNOWN);
+            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE);
         }
     }
 

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers and writers are told when a restore or a forced recovery takes changes that they know of. */
@@ -121,6 +122,62 @@ class LostHistoryTest extends Story {
 
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
         put(client, "new");
+        assertThat(values()).containsExactly("kept", "new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void soIsOneThatHasLongBeenQuietOnThatShard(boolean writesElsewhere, boolean recovered) {
+        put(client, "kept");
+        List<SimDisk.Image> backup = backUp();
+        pass(5);
+        SimNode survivor = followerOf(1);
+        List<SimNode> others = othersThan(survivor);
+        if (recovered) {
+            cutFromPeers(survivor);
+            put(client, "lost");
+            recoverWithout(others);
+        } else {
+            put(client, "lost");
+            restore(backup, Duration.ZERO);
+        }
+
+        for (int seconds = 0; seconds < 320; seconds += 10) {
+            if (writesElsewhere) {
+                world.await(client.writer().put("orders", keyIn(0), "elsewhere"));
+            }
+            pass(10);
+        }
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+        put(client, "new");
+        assertThat(values()).containsExactly("kept", "new");
+    }
+
+    @ExpectedToFail
+    void aWriterWhoseLastWriteWasRefusedIsToldOfALaterLoss() {
+        List<SimDisk.Image> older = backUp();
+        put(client, "lost second");
+        List<SimDisk.Image> newer = backUp();
+        put(client, "lost first");
+        restore(newer, Duration.ZERO);
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+        restore(older, Duration.ZERO);
+
+        CompletableFuture<?> next = client.writer().put("orders", key, "next");
+        world.runUntil(next::isDone);
+
+        assertThat(next).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
+    @Test
+    void aQuietWriterThatLostNothingGoesOn() {
+        put(client, "kept");
+        restore(backUp(), Duration.ZERO);
+        pass(320);
+
+        put(client, "new");
+
         assertThat(values()).containsExactly("kept", "new");
     }
 

@@ -83,6 +83,18 @@ class WritersTest extends Story {
         assertThat(answers).isEqualTo(others < 10_000 ? List.of() : List.of(ErrorCode.WRITER_FORGOTTEN));
     }
 
+    @Test
+    void aQuietWriterThatWasForgottenGoesOn() {
+        start(3, 1, 5, 1);
+        save("key");
+        saveFromNewSessions(10_000);
+        pass(300);
+
+        Write later = save("key");
+
+        assertThat(readToEnd(reader(0)).changes).hasSize(2).endsWith(later);
+    }
+
     private void saveFromNewSessions(int count) {
         Table table = cluster.createTable("others", 1, "");
         ByteWriter changes = new ByteWriter();
