@@ -1,9 +1,36 @@
 -- PostgreSQL logs no changes of schema. These triggers log the name of each table whose rows such a change has made different.
+-- This file also gives each table REPLICA IDENTITY FULL, without which an update lacks the large columns that it did not change.
 create schema braid;
+
+create view braid.lacking_identity as
+    select t.oid as id from pg_class t join pg_namespace n on n.oid = relnamespace
+    where relkind = 'r' and relreplident <> 'f' and relpersistence <> 't' and nspname not in ('pg_catalog', 'information_schema');
+
+do $$
+declare
+    lacking regclass;
+begin
+    for lacking in select id from braid.lacking_identity loop
+        execute format('alter table %s replica identity full', lacking);
+        commit; -- Only one table is locked at a time.
+    end loop;
+end $$;
+
+create function braid.set_identity() returns event_trigger language plpgsql security definer
+    set search_path = pg_catalog, pg_temp set braid.creating = 'yes' as $$
+declare
+    lacking regclass;
+begin
+    for lacking in select id from braid.lacking_identity
+                   where id in (select objid from pg_event_trigger_ddl_commands() where object_type = 'table') loop
+        execute format('alter table %s replica identity full', lacking);
+    end loop;
+end $$;
 
 create function braid.shapes() returns jsonb language sql security definer set search_path = pg_catalog as $$
     select coalesce(jsonb_object_agg(nspname || '.' || relname, jsonb_build_object(
         'table', t.oid,
+        'full', relreplident = 'f',
         'columns', array(select (attnum, attname, atttypid, case when atttypid <> 'varchar'::regtype then atttypmod end)::text
                          from pg_attribute
                          where attrelid = t.oid and attnum > 0 and not attisdropped order by attnum),
@@ -20,13 +47,15 @@ create function braid.announce() returns event_trigger language plpgsql security
 declare
     earlier jsonb := nullif(current_setting('braid.shapes', true), '');
 begin
-    if tg_event = 'ddl_command_start' then
+    if current_setting('braid.creating', true) = 'yes' then
+        return;
+    elsif tg_event = 'ddl_command_start' then
         perform set_config('braid.shapes', braid.shapes()::text, true);
     elsif tg_event = 'table_rewrite' then
         perform pg_logical_emit_message(true, 'braid', key) from jsonb_each(earlier)
         where (value ->> 'table')::oid = pg_event_trigger_table_rewrite_oid();
     else
-        perform pg_logical_emit_message(true, 'braid', key)
+        perform pg_logical_emit_message(true, case when was.value -> 'full' <> now.value -> 'full' then 'braid.identity' else 'braid' end, key)
         from jsonb_each(earlier) was full join jsonb_each(braid.shapes()) now using (key)
         where (was.value - 'labels' is distinct from now.value - 'labels' or not now.value @> was.value)
           and (was.value is not null or now.value -> 'table' in (select value -> 'table' from jsonb_each(earlier)));
@@ -40,8 +69,12 @@ create event trigger braid_after on ddl_command_end
     when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP OWNED')
     execute function braid.announce();
 create event trigger braid_rewrite on table_rewrite execute function braid.announce();
+create event trigger braid_create on ddl_command_end
+    when tag in ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE SCHEMA')
+    execute function braid.set_identity();
 
 -- Tools for migrations often set session_replication_role, which would turn these off.
 alter event trigger braid_before enable always;
 alter event trigger braid_after enable always;
 alter event trigger braid_rewrite enable always;
+alter event trigger braid_create enable always;

@@ -25,7 +25,8 @@ db.commit()
 
 
 def topic_of(prefix, table):
-    return prefix + "." + re.sub("[^A-Za-z0-9._-]", "_", table)
+    """Debezium replaces each UTF-16 unit that a topic's name cannot have."""
+    return prefix + "." + re.sub("[^A-Za-z0-9._-]", lambda found: "__" if ord(found[0]) > 0xFFFF else "_", table)
 
 
 def apply(topic, key, event, headers):
@@ -71,6 +72,11 @@ def stop_at_two_rows(topic, key):
 
 def stop_at_migration(prefix, logged, message):
     why = {"braid": "is gone, or now has other columns or values",
+           "braid.view": "is a view or a foreign table, whose rows PostgreSQL does not send. Leave it out",
+           "braid.shared": "is the topic of several tables, whose names differ only in what a topic's cannot have. Rename them",
+           "braid.partitioned": "is partitioned, so its changes go to its partitions' topics. Copy those",
+           "braid.unlogged": "is unlogged, so PostgreSQL does not send its changes. Give it SET LOGGED",
+           "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. Set that",
            "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
     topic = topic_of(prefix, base64.b64decode(logged["content"]).decode()) if logged["prefix"] in why else None
     if topic:

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock Debezium under stock Kafka Connect, with the files and the program that the manual shows. */
 class DebeziumTest extends Peers {
@@ -52,7 +53,7 @@ class DebeziumTest extends Peers {
     @BeforeEach
     void startPostgres() throws Exception {
         postgres = new Postgres(folder);
-        postgres.execute(Files.readString(EXAMPLES.resolve("migrations.sql")));
+        postgres.executeFile(EXAMPLES.resolve("migrations.sql"));
     }
 
     @AfterEach
@@ -256,6 +257,101 @@ class DebeziumTest extends Peers {
         assertThat(replica.output()).contains("inherit from it");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            orders | is partitioned | create table orders (id int primary key) partition by range (id); create table rest partition of orders default; insert into orders values (1)
+            orders | is unlogged | create unlogged table orders (id int primary key); insert into orders values (1)
+            gr__e | several tables | create table größe (id int primary key); create table grüße (id int primary key); insert into größe values (1)
+            a__ | several tables | create table a𠮷 (id int primary key); create table a𠀋 (id int primary key); insert into a𠮷 values (1)
+            """)
+    void copyRefusesATableWhoseTopicWouldNotHaveJustItsChanges(String name, String words, String tables)
+            throws Exception {
+        postgres.execute(tables);
+        startConnect(NEVER);
+        awaitTable("shop.public." + name);
+        awaitTable("shop.notifications");
+
+        Program replica = startReplica("shop.public." + name);
+
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains(words);
+    }
+
+    @Test
+    void copyRefusesLaterViewsAndForeignTablesWhoseTopicsWereMadeByHand() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+        startCopying();
+        postgres.execute("""
+                create view seen as table orders; create materialized view kept as table orders;
+                create foreign data wrapper nothing; create server nowhere foreign data wrapper nothing;
+                create foreign table far (id int) server nowhere""");
+
+        for (String name : List.of("seen", "kept", "far")) {
+            braid.await(braid.admin().createTable("shop.public." + name, 1));
+            Program replica = startReplicaIn(name + ".db", "shop.public." + name);
+            await("the copy's error", () -> !replica.process().isAlive());
+            assertThat(replica.output()).contains("is a view or a foreign table");
+        }
+    }
+
+    @Test
+    void copyFollowsAPartition() throws Exception {
+        postgres.execute("""
+                create table sales (id int primary key, state text) partition by range (id);
+                create table orders partition of sales for values from (0) to (100);
+                create table rest partition of sales default;
+                insert into sales values (1, 'old')""");
+        Program replica = startCopying();
+
+        postgres.execute("""
+                truncate sales; insert into sales values (2, 'leaves'), (3, 'stays'), (104, 'comes');
+                update sales set id = 102 where id = 2; update sales set id = 4 where id = 104;
+                update sales set state = upper(state)""");
+
+        awaitEqualRows(replica);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyKeepsLargeColumnsUnderANewKeyBesideATableWithACapital(boolean olderThanTheTriggers) throws Exception {
+        if (olderThanTheTriggers) {
+            postgres.execute("drop event trigger braid_before, braid_after; drop schema braid cascade");
+        }
+        postgres.execute("""
+                create table "Customer" (id int primary key);
+                create table orders (id int primary key, receipt text)""");
+        postgres.execute("insert into orders values (1, " + LARGE + ")");
+        if (olderThanTheTriggers) {
+            postgres.executeFile(EXAMPLES.resolve("migrations.sql"));
+        }
+        Program replica = startCopying();
+
+        postgres.execute("update orders set id = 2");
+
+        awaitEqualRows(replica);
+    }
+
+    @Test
+    void copyStopsForAsLongAsATableLacksItsFullIdentity() throws Exception {
+        postgres.execute("create table orders (id int primary key, receipt text)");
+        postgres.execute("insert into orders values (1, " + LARGE + ")");
+        Program first = startCopying();
+
+        // No heartbeat sees what lasts for only a part of a transaction.
+        postgres.execute("""
+                begin; alter table orders replica identity default; update orders set id = 2;
+                alter table orders replica identity full; commit""");
+        await("the copy's error", () -> !first.process().isAlive());
+        assertThat(first.output()).contains("REPLICA IDENTITY FULL");
+
+        forgetTheSnapshot();
+        postgres.execute("alter table orders replica identity default");
+        startConnect(NEVER);
+        Program second = startReplica();
+        await("the copy's second error", () -> !second.process().isAlive());
+        assertThat(second.output()).contains("REPLICA IDENTITY FULL");
+    }
+
     @Test
     void copyRefusesATableThatItWasBegunWithoutButForgetsAMistypedOne() throws Exception {
         postgres.execute("create table orders (id int primary key); insert into orders values (1)");
@@ -346,7 +442,11 @@ class DebeziumTest extends Peers {
     }
 
     private Program startReplica(String... topics) throws IOException {
-        var command = new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db");
+        return startReplicaIn("shop.db", topics);
+    }
+
+    private Program startReplicaIn(String file, String... topics) throws IOException {
+        var command = new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), file);
         command.command().addAll(List.of(topics));
         return start(command);
     }
@@ -354,6 +454,7 @@ class DebeziumTest extends Peers {
     private Program startCopying() throws Exception {
         startConnect(NEVER);
         awaitTable(ORDERS);
+        awaitTable("shop.notifications");
         Program replica = startReplica();
         awaitEqualRows(replica);
         return replica;

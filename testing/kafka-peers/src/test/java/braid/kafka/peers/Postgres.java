@@ -47,6 +47,12 @@ final class Postgres implements AutoCloseable {
         }
     }
 
+    /** Runs a file through psql, which gives each statement its own transaction. */
+    void executeFile(Path file) throws IOException {
+        String database = "postgresql://postgres@127.0.0.1:" + port + "/postgres";
+        run(new ProcessBuilder(locate("psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=" + file, database));
+    }
+
     /** Returns the first column of each row. */
     List<String> query(String sql) throws SQLException {
         List<String> values = new ArrayList<>();
@@ -73,10 +79,11 @@ final class Postgres implements AutoCloseable {
         List<String> command = new ArrayList<>(ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
         command.addAll(List.of(locate(program), "--pgdata=" + data));
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command)
-                .directory(data.toFile())
-                .redirectErrorStream(true)
-                .start();
+        run(new ProcessBuilder(command).directory(data.toFile()));
+    }
+
+    private static void run(ProcessBuilder command) throws IOException {
+        Process process = command.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.onExit().join().exitValue()).as(output).isZero();
     }
