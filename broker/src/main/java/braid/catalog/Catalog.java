@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** This node's copy of the catalog. It may be behind, but never goes back while the node runs. */
+/** This node's copy of the catalog. It may be behind, and goes back only if its {@link #history} was lost. */
 public interface Catalog {
     /** The catalog is kept in the registers of a shard of its own, which has no partitions. */
     int SHARD = -1;
@@ -137,6 +137,11 @@ public interface Catalog {
 
     /** Returns a number that changes when the catalog is forced back to life, and may have lost tables. Any thread may ask. */
     long epoch();
+
+    /** Returns a number that changes with the {@link #epoch}, and also when the catalog is restored. Any thread may ask. */
+    default long history() {
+        return epoch();
+    }
 
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();

@@ -61,6 +61,7 @@ public final class CatalogCopy implements Catalog {
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
+    private volatile long branch;
 
     /** Addresses that nodes gave in person, for while the catalog cannot record them. */
     private final Map<Integer, String> heard = new HashMap<>();
@@ -76,7 +77,9 @@ public final class CatalogCopy implements Catalog {
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
         seeds = config.founders();
         file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
-        apply(file.load());
+        List<Fact> saved = file.load();
+        branch = Edition.of(saved).branch();
+        apply(saved);
         if (cluster() != 0 && cluster() != file.savedCluster()) {
             var unused = file.save();
         }
@@ -100,6 +103,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public long epoch() {
         return charter.epoch();
+    }
+
+    @Override
+    public long history() {
+        return charter.epoch() + branch;
     }
 
     @Override
@@ -268,7 +276,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     public Edition edition() {
-        return new Edition(charter.epoch(), version);
+        return new Edition(charter.epoch(), branch, version);
     }
 
     /** Returns the size of the keys and values. */
@@ -277,17 +285,18 @@ public final class CatalogCopy implements Catalog {
     }
 
     /**
-     * Returns what an older copy lacks, and with that the charter, which tells its epoch. It lacks everything if it is of
-     * another epoch, or has missed a tombstone that is gone.
+     * Returns what an older copy lacks, and with that the charter and the branch, which tell the history. It lacks everything
+     * if it is of another history, or has missed a tombstone that is gone.
      */
     public List<Fact> factsAfter(Edition older) {
         if (!edition().isAfter(older)) {
             return List.of();
         }
-        long after =
-                older.epoch() != charter.epoch() || older.version() < purgedThrough() ? Stamps.NONE : older.version();
+        long after = !older.sharesHistoryWith(edition()) || older.version() < purgedThrough()
+                ? Stamps.NONE
+                : older.version();
         return facts.values().stream()
-                .filter(fact -> fact.stamp() > after || isCharter(fact))
+                .filter(fact -> fact.stamp() > after || isCharter(fact) || isBranch(fact))
                 .toList();
     }
 
@@ -299,13 +308,19 @@ public final class CatalogCopy implements Catalog {
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
-        long epoch = charterIn(delta, charter).epoch();
-        if (epoch < charter.epoch()) {
-            return;
-        }
-        if (epoch > charter.epoch()) { // A new epoch states every fact anew.
+        Edition offered = delta.stream().anyMatch(CatalogCopy::isCharter) ? Edition.of(delta) : edition();
+        Map<Integer, String> stillHeard = new HashMap<>();
+        if (!offered.sharesHistoryWith(edition())) { // Such a delta has every fact.
+            if (!offered.isAfter(edition())) {
+                return;
+            }
+            if (offered.isOfLaterRestoreThan(edition())) { // It may be at new addresses, which it has yet to record.
+                stillHeard.putAll(heard);
+                stillHeard.keySet().removeIf(node -> !delta.contains(factAt(Schema.MEMBER.key(node))));
+            }
             clear();
             version = Stamps.NONE;
+            branch = offered.branch();
         }
         List<Fact> news = delta.stream().filter(fact -> fact.stamp() > version).toList();
         if (!news.isEmpty()) {
@@ -316,6 +331,7 @@ public final class CatalogCopy implements Catalog {
             } else {
                 apply(news);
             }
+            heard.putAll(stillHeard);
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
@@ -362,6 +378,10 @@ public final class CatalogCopy implements Catalog {
 
     private static boolean isCharter(Fact fact) {
         return fact.key().startsWith(Schema.CHARTER.prefix());
+    }
+
+    static boolean isBranch(Fact fact) {
+        return fact.key().startsWith(Schema.BRANCH.prefix());
     }
 
     private void clear() {

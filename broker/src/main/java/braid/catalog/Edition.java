@@ -1,18 +1,45 @@
 package braid.catalog;
 
 import braid.model.Stamps;
+import braid.wire.Records;
 import java.util.Comparator;
+import java.util.List;
 
 /**
- * How far a copy of the catalog has come. Versions of different epochs belong to different histories, so the epoch
- * decides first.
+ * How far a copy of the catalog has come. A forced recovery and a restore each begin another history, and versions
+ * count only within one. So the epoch decides first, and then the restore.
+ *
+ * @param branch the {@link Schema.Branch} that the last restore began, or 0
  */
-public record Edition(long epoch, long version) implements Comparable<Edition> {
+public record Edition(long epoch, long branch, long version) implements Comparable<Edition> {
     /** Of an empty copy. */
-    public static final Edition NONE = new Edition(0, Stamps.NONE);
+    public static final Edition NONE = new Edition(0, 0, Stamps.NONE);
 
-    private static final Comparator<Edition> ORDER =
-            Comparator.comparingLong(Edition::epoch).thenComparingLong(Edition::version);
+    private static final Comparator<Edition> ORDER = Comparator.comparingLong(Edition::epoch)
+            .thenComparingLong(Edition::branch)
+            .thenComparingLong(Edition::version);
+
+    /** Returns the edition of a whole catalog, or of the copy that gave a delta. */
+    public static Edition of(List<Fact> facts) {
+        return new Edition(
+                CatalogCopy.charterIn(facts, Schema.Charter.NONE).epoch(),
+                facts.stream()
+                        .filter(CatalogCopy::isBranch)
+                        .filter(fact -> !fact.isRemoved())
+                        .mapToLong(fact -> Records.decode(Schema.BRANCH.type(), fact.value())
+                                .number())
+                        .findAny()
+                        .orElse(0),
+                facts.stream().mapToLong(Fact::stamp).max().orElse(Stamps.NONE));
+    }
+
+    public boolean sharesHistoryWith(Edition other) {
+        return epoch == other.epoch && branch == other.branch;
+    }
+
+    public boolean isOfLaterRestoreThan(Edition other) {
+        return epoch == other.epoch && branch > other.branch;
+    }
 
     public boolean isAfter(Edition other) {
         return compareTo(other) > 0;

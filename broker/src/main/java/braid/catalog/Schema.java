@@ -24,6 +24,9 @@ public final class Schema {
     /** There is one, named by the empty string, once the catalog has started from copies of its folders. */
     public static final Kind<Noted> NOTED = new Kind<>("restored/", Noted.class);
 
+    /** There is one, named by the empty string, once the catalog has been restored. */
+    public static final Kind<Branch> BRANCH = new Kind<>("branch/", Branch.class);
+
     /** There is one, named by the empty string, once an operator has accepted new groups after a loss. */
     public static final Kind<GroupsAccepted> GROUPS_ACCEPTED = new Kind<>("accepted/", GroupsAccepted.class);
 
@@ -76,6 +79,13 @@ public final class Schema {
 
     /** The catalog has put in doubt what it may have lost by the restore that the term with this id found. */
     public record Noted(int termId) {}
+
+    /**
+     * Names the history that the last restore began. A copy of another may have facts that were lost, and is replaced whole.
+     *
+     * @param number the time in microseconds, so that two restores of one backup differ, and above the one before
+     */
+    public record Branch(long number) {}
 
     /** No consumer is still to return whose group was lost in this recovery or an earlier one. */
     public record GroupsAccepted(Catalog.Recovery through) {}

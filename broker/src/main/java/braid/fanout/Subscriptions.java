@@ -34,7 +34,7 @@ public final class Subscriptions {
     private final IncomingSubscriptions incomingSubscriptions;
     private final Flows flows;
     private List<Catalog.Recovery> recoveries = List.of();
-    private long epoch;
+    private long history;
     private boolean avoided;
 
     public Subscriptions(
@@ -74,7 +74,7 @@ public final class Subscriptions {
                 (link, deliver) -> incomingSubscriptions.with(
                         link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries();
-        epoch = catalog.epoch();
+        history = catalog.history();
         catalog.onChange(this::onCatalogChanged);
         catalog.onChange(this::sendReadersAwayIfSlow);
     }
@@ -172,9 +172,9 @@ public final class Subscriptions {
     private void onCatalogChanged() {
         Catalog catalog = context.catalog();
         // A recovered catalog can have as many records as before.
-        if (!catalog.recoveries().equals(recoveries) || catalog.epoch() != epoch) {
+        if (!catalog.recoveries().equals(recoveries) || catalog.history() != history) {
             recoveries = catalog.recoveries();
-            epoch = catalog.epoch();
+            history = catalog.history();
             flows.endAll(new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force."));
         }
     }

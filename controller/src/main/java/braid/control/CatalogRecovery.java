@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
-import braid.catalog.Schema;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
@@ -25,7 +24,6 @@ import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.Bytes;
-import braid.wire.Records;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,11 +100,10 @@ final class CatalogRecovery {
                 Succession.KIND,
                 Catalog.SHARD,
                 succession.then(term, 0, named, missing, catalog.dates().leadMillis()));
-        if (!unrecorded && !catalog.edition().isAfter(editionOf(own))) {
+        if (!unrecorded && !catalog.edition().isAfter(Edition.of(Editor.factsIn(own)))) {
             return succession.lacks(term) ? editor.edit(recordEra) : completedFuture(null);
         }
-        editor.raiseStamps(catalog.version() + STAMP_LEAP);
-        return editor.edit(draft -> {
+        return editor.restate(catalog.version() + STAMP_LEAP, draft -> {
             registers.forEach(register -> draft.set(register.key(), Bytes.EMPTY));
             catalog.factsAfter(Edition.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
             Ids.restate(draft, catalog);
@@ -127,18 +124,5 @@ final class CatalogRecovery {
                 recordEra.accept(draft);
             }
         });
-    }
-
-    private static Edition editionOf(Shard own) {
-        Registers.Register charter = own.registers().get(Schema.CHARTER.key(""));
-        return new Edition(
-                charter == null
-                        ? 0
-                        : Records.decode(Charter.class, requireNonNull(charter.value()))
-                                .epoch(),
-                own.registers().under("").stream()
-                        .mapToLong(Registers.Register::stamp)
-                        .max()
-                        .orElse(Stamps.NONE));
     }
 }

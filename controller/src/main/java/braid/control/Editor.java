@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class Editor {
     private static final int MAX_WAITING = 4096;
 
+    private record Restatement(long stamp, Consumer<Draft> change) {}
+
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -51,6 +53,7 @@ public final class Editor {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
     private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
+    private @Nullable Restatement restatement;
     private boolean busy;
 
     Editor(NodeContext context, Shards shards, CatalogCopy catalog) {
@@ -65,6 +68,7 @@ public final class Editor {
             public void onLeadership(Shard shard, boolean leading) {
                 copyFrom(shard);
                 if (leading && shard.id() == Catalog.SHARD) {
+                    restatement = null;
                     leadingJobs.forEach(Editor.this::attempt);
                 }
             }
@@ -138,9 +142,20 @@ public final class Editor {
         return unnotedRestoreOf(own) == null ? own.close(Stamps.NONE) : inTurn(shard -> shard.close(Stamps.NONE));
     }
 
-    /** Sees to it that the changes asked for after this call get higher stamps. */
-    void raiseStamps(long stamp) {
-        var unused = inTurn(shard -> shard.close(stamp)); // If it fails, so do they.
+    /**
+     * Makes the change that puts this node's copy in place of its log's facts, above a stamp. It precedes all others of this
+     * leadership, since the note of a restore would put the log's facts in place of the copy.
+     */
+    CompletableFuture<?> restate(long stamp, Consumer<Draft> change) {
+        restatement = new Restatement(stamp, change);
+        return inTurn(CompletableFuture::completedFuture);
+    }
+
+    /** Makes a change the first after a restore, so that every copy gives up what the catalog has lost. */
+    void branchOff(Draft draft) {
+        draft.noteLoss();
+        long number = Math.max(context.loop().wallMicros(), catalog.edition().branch() + 1);
+        draft.put(Schema.BRANCH, "", new Schema.Branch(number));
     }
 
     /** Adds to each change with which the catalog goes on after a restore, or a recovery that may have lost some. */
@@ -177,7 +192,7 @@ public final class Editor {
                 context.loop(),
                 completedFuture(Catalog.SHARD)
                         .thenApply(shards::led)
-                        .thenCompose(this::noteRestore)
+                        .thenCompose(this::settlePast)
                         .thenCompose(step),
                 value -> {
                     context.loop().execute(this::runNext);
@@ -195,17 +210,37 @@ public final class Editor {
     }
 
     /** A catalog that has started from copies puts in doubt what it may have lost, before it decides or confirms anything. */
-    private CompletableFuture<Shard> noteRestore(Shard shard) {
-        Schema.Noted due = unnotedRestoreOf(shard);
+    private CompletableFuture<Shard> settlePast(Shard shard) {
+        Restatement due = restatement;
         if (due == null) {
-            return completedFuture(shard);
+            return unnotedRestoreOf(shard) == null
+                    ? completedFuture(shard)
+                    : commit(shard, draft -> noteRestore(draft, shard));
         }
-        return commit(shard, draft -> {
-            draft.noteLoss();
+        return shard.close(due.stamp)
+                .thenComposeAsync(
+                        closed -> commit(shard, draft -> {
+                            if (!due.equals(restatement)) {
+                                throw noLeader(catalog);
+                            }
+                            due.change.accept(draft);
+                            return noteRestore(draft, shard);
+                        }),
+                        context.loop())
+                .thenApply(restated -> {
+                    restatement = null;
+                    return shard;
+                });
+    }
+
+    private Shard noteRestore(Draft draft, Shard shard) {
+        Schema.Noted due = unnotedRestoreOf(shard);
+        if (due != null) {
+            branchOff(draft);
             draft.put(Schema.NOTED, "", due);
             draft.put(Schema.DOUBT, "", new Schema.Doubt(catalog.recoveries().size()));
-            return shard;
-        });
+        }
+        return shard;
     }
 
     private Schema.@Nullable Noted unnotedRestoreOf(Shard shard) {
@@ -263,9 +298,13 @@ public final class Editor {
 
     private void copyFrom(Shard shard) {
         if (shard.id() == Catalog.SHARD) {
-            catalog.absorb(shard.registers().under("").stream()
-                    .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
-                    .toList());
+            catalog.absorb(factsIn(shard));
         }
+    }
+
+    static List<Fact> factsIn(Shard own) {
+        return own.registers().under("").stream()
+                .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
+                .toList();
     }
 }

@@ -5,6 +5,7 @@ import braid.catalog.CatalogCopy;
 import braid.control.ControlProtocol.Refresh;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -35,13 +36,13 @@ final class Refresher {
 
     void start() {
         context.dispatcher().serve(Refresh.class, (link, request) -> {
-            if (spreader.isOvertakenBy(link, request.edition())) {
+            if (spreader.isOvertakenBy(link, request.edition()) && !spreader.seemsLost(request.edition())) {
                 throw Editor.noLeader(catalog);
             }
             if (request.ofLeader()) {
                 shards.led(Catalog.SHARD);
             }
-            return refresh().thenApply(fresh -> spreader.deltaAfter(request.edition()));
+            return refresh().thenApply(fresh -> spreader.confirmedAfter(request.edition()));
         });
         catalog.refreshBy(this::refresh);
     }
@@ -77,14 +78,14 @@ final class Refresher {
 
     private void attemptRefresh(CompletableFuture<Void> result) {
         if (!result.isDone()) {
-            Futures.whenDone(
-                    context.loop(),
-                    askAbove(),
-                    fresh -> result.complete(null),
-                    refusal -> context.loop()
-                            .schedule(
-                                    Math.max(RETRY_MICROS, refusal.retryAfterMillis() * 1000L),
-                                    () -> attemptRefresh(result)));
+            Futures.whenDone(context.loop(), askAbove(), fresh -> result.complete(null), refusal -> {
+                if (refusal.code() == ErrorCode.CONFLICT && !spreader.isCurrent()) {
+                    context.loop().fail(refusal);
+                } else {
+                    long pause = Math.max(RETRY_MICROS, refusal.retryAfterMillis() * 1000L);
+                    context.loop().schedule(pause, () -> attemptRefresh(result));
+                }
+            });
         }
     }
 

@@ -61,7 +61,7 @@ final class Registrar {
                 Join.class,
                 (shard, join) -> checkUnique(join.card())
                         .thenCompose(unique -> admit(join))
-                        .thenApply(done -> spreader.deltaAfter(join.edition())));
+                        .thenApply(done -> spreader.confirmedAfter(join.edition())));
         editor.onLeading(this::form);
     }
 

@@ -169,7 +169,7 @@ final class Restores {
                 termId = restore.id();
             } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
                 stamp = start.shared();
-                draft.noteLoss();
+                editor.branchOff(draft);
             }
             kept.add(stamp);
             noticedIn.add(termId);

@@ -75,9 +75,9 @@ public final class FrontendContext {
         return shared.node.context().self();
     }
 
-    /** Returns a number that changes when a forced recovery may have lost tables. */
+    /** Returns a number that changes when a forced recovery or a restore may have lost tables. */
     public long catalogEpoch() {
-        return shared.node.context().catalog().epoch();
+        return shared.node.context().catalog().history();
     }
 
     /** Returns where this node's own services are, on {@link #network()}. */
