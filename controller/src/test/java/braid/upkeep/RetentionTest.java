@@ -174,6 +174,14 @@ class RetentionTest {
         assertThat(SizeLimit.excessThrough(shards, 1200)).containsExactly(0, 5, 2);
     }
 
+    @Test
+    void theSizeLimitTakesOneUnsavedFileAtATime() {
+        Retained unsaved = new Retained(holding(3).endedFiles(), 0, 1);
+
+        assertThat(SizeLimit.excessThrough(List.of(unsaved, unsaved, holding(3)), 300))
+                .containsExactly(2, 1, 2);
+    }
+
     private static void restartAll(ReplicaSet replicaSet) {
         ReplicaSet.NODES.forEach(node -> replicaSet.host(node).crash());
         ReplicaSet.NODES.forEach(replicaSet::start);
@@ -185,6 +193,7 @@ class RetentionTest {
                 LongStream.range(0, files)
                         .mapToObj(i -> new StoredFile(i, i + 1, 100, 0))
                         .toList(),
-                0);
+                0,
+                files);
     }
 }

@@ -128,7 +128,9 @@ public final class History {
     /** Returns the retained files that have ended, oldest first. Soon after start-up, some do not show their end yet. */
     public List<StoredFile> endedFiles() {
         List<StoredFile> files = new ArrayList<>(inventory.retained(trimmedThrough(), durable.openStart()));
-        files.addAll(sealer.filesEnding()); // On a full disk, trimming these may be the only way on.
+        // On a full disk, trimming these may be the only way on. One that is trimmed already must not push out another.
+        long trimmed = Math.max(latest.trimmedThrough(), foreseenTrim);
+        files.addAll(sealer.filesEnding(start -> start < trimmed ? 0 : inventory.bytesOf(start)));
         return files;
     }
 

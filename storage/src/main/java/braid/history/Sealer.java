@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one shard's seals in order. One that meets a full disk or a damaged file waits, and tries again. */
@@ -56,12 +57,15 @@ final class Sealer {
         return queue.stream().map(Seal::loans).reduce(Loans.NONE, Loans::plus);
     }
 
-    /** Returns the files that the log has ended, but the disk not yet. Their sizes are not known. */
-    List<StoredFile> filesEnding() {
+    /** Returns the files that the log has ended, but the disk not yet, with the size that is given for each one's start. */
+    List<StoredFile> filesEnding(LongUnaryOperator bytesOf) {
         return queue.stream()
                 .filter(Seal::endsFile)
-                .map(seal ->
-                        new StoredFile(seal.before().openStart(), seal.after().openStart(), 0, seal.nowMillis()))
+                .map(seal -> new StoredFile(
+                        seal.before().openStart(),
+                        seal.after().openStart(),
+                        bytesOf.applyAsLong(seal.before().openStart()),
+                        seal.nowMillis()))
                 .toList();
     }
 

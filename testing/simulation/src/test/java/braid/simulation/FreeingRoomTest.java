@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has filled with history gets its room back with no help by hand. */
@@ -65,14 +66,14 @@ class FreeingRoomTest extends Story {
         pass(1);
         node(2).host.disk().fill(0);
         pass(1);
-        long journal = journalBytesOf(node(2));
+        long journal = bytesOf(node(2), "journal-");
 
         writeMegabytes(1);
         pass(2);
         node(2).host.disk().fill(20_000);
         pass(2);
 
-        assertThat(journalBytesOf(node(2))).isLessThanOrEqualTo(journal + 16_384);
+        assertThat(bytesOf(node(2), "journal-")).isLessThanOrEqualTo(journal + 16_384);
         await(() -> isReady(node(2)));
     }
 
@@ -100,6 +101,40 @@ class FreeingRoomTest extends Story {
         assertThat(tooLarge).isNotDone();
 
         lowerTheRetention();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "4, false", "5, false", "6, false", "1, true", "4, true", "5, true", "6, true"})
+    void aSizeLimitTakesJustEnoughOpenFilesFromFullDisks(int filesThatFit, boolean restart) {
+        start(new Plan(3, 6, Policy.DEFAULT, LONG_FILES), 60, 1);
+        for (int round = 0; round < 200; round++) {
+            for (int shard = 0; shard < 6; shard++) {
+                writer.write(orders, keyIn(shard), world.noise(1_000));
+            }
+            world.runUntil(writer::isDone);
+        }
+        pass(1);
+        List<String> files = historyFilesOf(node(0));
+        assertThat(files).hasSize(6);
+        long fileBytes = bytesOf(node(0), "history.") / 6;
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        if (restart) {
+            cluster.nodes.forEach(node -> node.host.kill());
+            cluster.nodes.forEach(SimNode::restart);
+        }
+        pass(2);
+
+        var admin = cluster.operator.admin();
+        world.await(admin.previewSettings(null, filesThatFit * fileBytes + fileBytes / 2, null)
+                .thenCompose(admin::changeSettings));
+        pass(30);
+
+        for (SimNode node : cluster.nodes) {
+            assertThat(historyFilesOf(node)).filteredOn(files::contains).hasSize(filesThatFit);
+        }
+        if (filesThatFit < 6) {
+            save(6, this::keyIn);
+        }
     }
 
     @Test
@@ -143,9 +178,9 @@ class FreeingRoomTest extends Story {
         assertThat(changed).isCompleted();
     }
 
-    private static long journalBytesOf(SimNode node) {
+    private static long bytesOf(SimNode node, String prefix) {
         long bytes = 0;
-        for (String name : node.host.disk().list("journal-")) {
+        for (String name : node.host.disk().list(prefix)) {
             try (Disk.File file = node.host.disk().open(name)) {
                 bytes += file.size();
             } catch (IOException problem) {
