@@ -10,6 +10,7 @@ db.executescript("""
     create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
     create table if not exists noticed (topic primary key);
     create table if not exists unscanned (topic primary key);
+    create table if not exists gone (topic primary key, since);
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
 if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
     db.execute("alter table rows add sent default 0")
@@ -36,7 +37,9 @@ def apply(topic, key, event, headers):
         "select columns, snapshot, emptied from topics where topic = ?", (topic,)).fetchone()
     if event["ts_ms"] < emptied:
         return
-    if headers["braid.partition"] != b"0":
+    if db.execute("select 1 from gone where topic = ? and since > ?", (topic, event["ts_ms"])).fetchone():
+        stop_as_gone(topic)
+    elif headers["braid.partition"] != b"0":
         sys.exit(f"{topic} has several partitions, so a snapshot or a TRUNCATE would have no place in its order.")
     elif op == "t":
         db.execute("delete from rows where topic = ?", (topic,))
@@ -104,11 +107,19 @@ def stop_if_gone(prefix, notice):
     if notice["type"] == "STARTED":
         db.executemany("replace into unscanned values (?)", own)
     elif notice["type"] == "TABLE_SCAN_COMPLETED":
-        db.execute("delete from unscanned where topic = ?", (topic_of(prefix, notice["additional_data"]["scanned_collection"]),))
+        scanned = (topic_of(prefix, notice["additional_data"]["scanned_collection"]),)
+        db.execute("delete from unscanned where topic = ?", scanned)
+        db.execute("delete from gone where topic = ?", scanned)
     elif notice["type"] == "COMPLETED":
         for topic, in own:
+            # Its old rows may be yet to be read.
+            db.execute("replace into gone select topic, ? from unscanned where topic = ?", (notice["timestamp"], topic))
             if db.execute("select 1 from unscanned join rows using (topic) where topic = ? and sent < ?", (topic, notice["timestamp"])).fetchone():
-                sys.exit(f"{topic} was not in the last snapshot, so it is gone or renamed. Leave it out.")
+                stop_as_gone(topic)
+
+
+def stop_as_gone(topic):
+    sys.exit(f"{topic} was not in the last snapshot, so it is gone or renamed. Leave it out.")
 
 
 def stop_if_too_late(consumer, partitions):

@@ -20,9 +20,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -408,6 +413,35 @@ class DebeziumTest extends Peers {
     }
 
     @Test
+    void newCopyStopsForADroppedTableWhoseRowsItReadsAfterTheNotifications() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key); insert into orders values (1);
+                create table visits (id int primary key); insert into visits values (2)""");
+        Program first = startCopying();
+        awaitTable(VISITS);
+        readUntil(braid.reader(ReadOptions.feed(VISITS)), "2 r");
+        postgres.execute("alter table orders add note text");
+        await("the copy's error", () -> !first.process().isAlive());
+        forgetTheSnapshot();
+        postgres.execute("drop table visits");
+        startCopying();
+
+        // The dropped table's row is held back until a migration shows that the notifications have been read.
+        moveGroup("new.db", VISITS, "latest");
+        braid.await(braid.admin().createTable("shop.public.marks", 1));
+        postgres.execute("create table marks (id int primary key); drop table marks");
+        Program ahead = startReplicaIn("new.db", VISITS, "shop.public.marks");
+        await("the migration", () -> !ahead.process().isAlive());
+        assertThat(ahead.output()).contains("marks is gone");
+        moveGroup("new.db", VISITS, "earliest");
+
+        Program late = startReplicaIn("new.db", VISITS);
+
+        await("the new copy's error", () -> !late.process().isAlive());
+        assertThat(late.output()).contains(VISITS + " was not in the last snapshot");
+    }
+
+    @Test
     void copyStopsAtAMigrationWithoutTriggersOfATableWhoseNameNoTopicCanHave() throws Exception {
         postgres.execute("create table \"order items\" (id int primary key); insert into \"order items\" values (1)");
         startConnect(NEVER);
@@ -419,6 +453,18 @@ class DebeziumTest extends Peers {
 
         await("the copy's error", () -> !replica.process().isAlive());
         assertThat(replica.output()).contains("other columns or values");
+    }
+
+    private void moveGroup(String group, String topic, String edge) {
+        var partition = new TopicPartition(topic, 0);
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", kafkaServers(), "group.id", group, "enable.auto.commit", false);
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            var offsets = edge.equals("latest")
+                    ? consumer.endOffsets(List.of(partition))
+                    : consumer.beginningOffsets(List.of(partition));
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offsets.get(partition))));
+        }
     }
 
     private Program takeANewSnapshot() throws Exception {
