@@ -110,7 +110,7 @@ final class Assessment {
         ReplicaStatus leader = census.leaderOf(shard);
         return leader != null
                 && !census.isHeld(shard)
-                && leader.members().hasMajority(node -> census.canSave(node) && isReached(leader, node));
+                && leader.members().hasMajority(node -> census.canSave(node) && keepsUp(leader, node));
     }
 
     private NodeStatus assess(Member member) {
@@ -170,10 +170,25 @@ final class Assessment {
     /** A leader may not have noticed yet that a follower is down. And a node that is silent now may only have stalled. */
     private boolean survives(ReplicaStatus leader, int stopped) {
         List<Integer> voters = leader.members().voters();
-        return voters.stream()
-                        .filter(node -> node != stopped && isSound(leader, node) && census.canSave(node))
-                        .count()
-                > voters.size() / 2;
+        List<Integer> rest = voters.stream()
+                .filter(node -> node != stopped && isSound(leader, node) && census.canSave(node))
+                .toList();
+        return rest.size() - cutAmong(rest).size() > voters.size() / 2;
+    }
+
+    /** Returns those of some nodes that are out of touch with another of them. */
+    private List<Integer> cutAmong(List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> nodes.stream().anyMatch(other -> census.isCut(node, other)))
+                .toList();
+    }
+
+    /** Returns the voters that seem well to their leader, but could not elect another. */
+    private List<Integer> cutFollowersOf(ReplicaStatus leader) {
+        return cutAmong(leader.members().voters().stream()
+                .filter(node -> node != leader.leader() && isSound(leader, node))
+                .sorted()
+                .toList());
     }
 
     private boolean isSound(ReplicaStatus leader, int node) {
@@ -181,20 +196,22 @@ final class Assessment {
         return own != null
                 && own.trusted()
                 && !census.lacksHistory(node, leader.shard())
+                && keepsUp(leader, node)
                 && (node == leader.leader()
                         || leader.followers().stream()
-                                .anyMatch(follower ->
-                                        follower.node() == node && follower.trusted() && follower.reachable()));
+                                .anyMatch(follower -> follower.node() == node && follower.trusted()));
     }
 
-    private static boolean isReached(ReplicaStatus leader, int node) {
+    private static boolean keepsUp(ReplicaStatus leader, int node) {
         return node == leader.leader()
-                || leader.followers().stream().anyMatch(follower -> follower.node() == node && follower.reachable());
+                || leader.followers().stream()
+                        .anyMatch(follower -> follower.node() == node && follower.reachable() && !follower.behind());
     }
 
     private List<Integer> laggardsOf(Holding holding, ReplicaStatus leader) {
+        List<Integer> cut = cutFollowersOf(leader);
         return holding.wanted().stream()
-                .filter(node -> !isSound(leader, node))
+                .filter(node -> !isSound(leader, node) || cut.contains(node))
                 .sorted()
                 .toList();
     }
@@ -226,7 +243,10 @@ final class Assessment {
                             .filter(node -> !holding.replicas().contains(node))
                             .toList()) + ".";
         } else if (!waitingFor.isEmpty()) {
-            return "short of a copy, waiting for " + nodes(waitingFor) + ".";
+            List<Integer> cut = cutFollowersOf(leader);
+            return cut.isEmpty()
+                    ? "short of a copy, waiting for " + nodes(waitingFor) + "."
+                    : nodes(cut) + " cannot reach each other. Check the network between them.";
         } else if (holding.replicas().size() < copies) {
             return "short of a copy, waiting for its turn to be copied.";
         } else if (holding.replicas().stream().anyMatch(this::isDraining)) {

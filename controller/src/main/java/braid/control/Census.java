@@ -52,6 +52,16 @@ final class Census {
         return !isDiskFull(node) && !isDiskHung(node);
     }
 
+    /** Returns whether either of two nodes that share a shard says that it is out of touch with the other. */
+    boolean isCut(int one, int other) {
+        return misses(one, other) || misses(other, one);
+    }
+
+    private boolean misses(int node, int peer) {
+        Report report = reports.get(node);
+        return report != null && report.unreached().contains(peer);
+    }
+
     boolean isOnProbation(int node) {
         Report report = reports.get(node);
         return report != null && report.onProbation();

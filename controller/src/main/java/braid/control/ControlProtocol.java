@@ -65,6 +65,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param incomplete the shards of which its history is damaged, or has not been checked since it started
      * @param held the shards that serve nobody here until their restore is recorded
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
+     * @param unreached the other voters of its shards that it does not hear, or that do not hear it
      */
     record Report(
             int node,
@@ -76,7 +77,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> incomplete,
             List<Integer> held,
             boolean diskHung,
-            boolean onProbation) {}
+            boolean onProbation,
+            List<Integer> unreached) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -7,11 +7,11 @@ import braid.control.ControlProtocol.Reports;
 import braid.control.ControlProtocol.Survey;
 import braid.link.Futures;
 import braid.peer.NodeContext;
+import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -69,19 +69,22 @@ final class Surveyor {
 
     private Report report() {
         Replicas replicas = shards.replicas();
+        List<ReplicaStatus> statuses = replicas.statuses();
         return new Report(
                 context.self(),
                 context.config().advertise(),
                 catalog.edition(),
                 replicas.isDiskFull(),
-                replicas.shards().stream()
-                        .map(replicas::status)
-                        .filter(Objects::nonNull)
-                        .toList(),
+                statuses,
                 historyBytes.getAsLong(),
                 shards.lackingHistory(),
                 shards.held(),
                 replicas.isDiskHung(),
-                onProbation.getAsBoolean());
+                onProbation.getAsBoolean(),
+                statuses.stream()
+                        .flatMap(replica -> replica.members().voters().stream())
+                        .distinct()
+                        .filter(node -> node != context.self() && replicas.reachedAs(node) == 0)
+                        .toList());
     }
 }

@@ -246,7 +246,7 @@ final class ClusterDoctor {
                         NOTE,
                         Ailment.SHORT_OF_A_COPY,
                         nameOf(shards),
-                        "The copy on " + named("node", returning) + " is catching up, or is cut off from its leader.",
+                        "The copy on " + named("node", returning) + " is catching up, or is cut off from another copy.",
                         "Wait, and stop no other node meanwhile. If it lasts, check the network between the nodes.");
             }
         });

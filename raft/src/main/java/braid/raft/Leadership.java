@@ -8,8 +8,10 @@ import braid.raft.RaftMessage.Invite;
 import braid.raft.RaftMessage.Reject;
 import braid.raft.RaftMessage.Resign;
 import braid.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
     private static final int STUCK_DISK_RETRY_TICKS = 100;
     private static final int SLOW_COMMIT_TICKS = 20;
+    /** A follower of a busy leader may trail by this long, and still be well. */
+    private static final long TRAILING_TICKS = 2_000_000 / Raft.TICK_MICROS;
 
     private record Trial(int voter, long index) {}
 
     private final Self self;
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
+    /** The commit index at each of the last ticks, oldest first. Only status depends on it. */
+    private final Deque<Long> recentCommits = new ArrayDeque<>();
+
     private List<Integer> wantedVoters;
     /** Those of them that stay learners for now. */
     private List<Integer> withheld = List.of();
@@ -39,6 +46,7 @@ final class Leadership {
     Leadership(Self self, Map<Integer, Ballot.Cast> votes, @Nullable Members members, List<Integer> wantedVoters) {
         this.self = self;
         this.wantedVoters = wantedVoters;
+        recentCommits.add(self.commit());
         boolean cold = votes.values().stream().noneMatch(cast -> cast.vote().trusted());
         boolean restored = self.log.lastIndex() > 0 && restsOnCopies(votes);
         // A forced recovery has no votes, and records a safe point of its own.
@@ -78,7 +86,12 @@ final class Leadership {
 
     List<FollowerView> followers() {
         return followers.stream()
-                .map(each -> new FollowerView(each.node, each.saved(), isReliedOn(each), self.reaches(each.node)))
+                .map(each -> new FollowerView(
+                        each.node,
+                        each.saved(),
+                        isReliedOn(each),
+                        self.reaches(each.node),
+                        each.isFarFrom(recentCommits.getFirst())))
                 .toList();
     }
 
@@ -170,6 +183,10 @@ final class Leadership {
 
     void tick() {
         followers.forEach(Progress::tick);
+        recentCommits.add(self.commit());
+        if (recentCommits.size() > TRAILING_TICKS) {
+            recentCommits.removeFirst();
+        }
         if (trial != null && self.reaches(trial.voter)) {
             trial = null;
         }

@@ -72,6 +72,12 @@ final class Progress {
         return isUsable() && !probing && self.log.bytesAfter(saved) <= self.budgets.appendBytes();
     }
 
+    /** Returns whether it would take a checkpoint, or more than one append, to bring it up to an index. */
+    boolean isFarFrom(long index) {
+        return saved < index
+                && (saved < self.log.baseIndex() || self.log.bytesBetween(saved, index) > self.budgets.appendBytes());
+    }
+
     /** Forgets all, because the follower has started again, on who knows what disk. */
     void reset() {
         incarnation = RaftMessage.ANYONE;

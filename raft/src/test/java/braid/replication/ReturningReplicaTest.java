@@ -143,7 +143,7 @@ class ReturningReplicaTest {
         cluster.start(B);
         cluster.run(1_000);
 
-        assertThat(cluster.status(A).followers()).contains(new FollowerView(B, first, false, true));
+        assertThat(cluster.status(A).followers()).contains(new FollowerView(B, first, false, true, false));
         assertThat(cluster.status(A).commitIndex()).isLessThan(first);
     }
 

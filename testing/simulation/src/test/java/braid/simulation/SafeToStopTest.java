@@ -67,6 +67,43 @@ class SafeToStopTest extends Story {
         await(() -> status().healthy());
     }
 
+    @Test
+    void aNodeWhoseDiskWasFullCountsOnlyOnceItHasCaughtUp() {
+        fallBehind();
+
+        ClusterStatus status = status();
+        assertThat(status.nodes()).map(node -> node.neededBy().isEmpty()).containsExactly(false, false, true);
+        assertThat(status.available()).isTrue();
+        assertThat(status.problems()).anyMatch(problem -> problem.endsWith("short of a copy, waiting for node 2."));
+
+        network.heal();
+        await(() -> status().nodes().get(0).neededBy().isEmpty());
+        awaitHealth();
+    }
+
+    @Test
+    void shardsThatWaitForACopyToCatchUpAreNotAvailable() {
+        fallBehind();
+        node(1).host.kill();
+        await(() -> status().shards().stream().allMatch(shard -> shard.leader() == 0 || shard.leader() == 2));
+
+        assertThat(status().available()).isFalse();
+
+        network.heal();
+        await(() -> status().available());
+    }
+
+    @Test
+    void aCopyThatTrailsABusyLeaderStillCounts() {
+        node(2).host.disk().setSyncTime(Duration.ofMillis(100));
+        for (int round = 0; round < 200; round++) {
+            save(100, i -> "key" + i);
+            world.runFor(Duration.ofMillis(20));
+
+            assertThat(status().nodes()).allMatch(node -> node.neededBy().isEmpty());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aNodeThatIsStoppedJustAfterAnothersDeathReturnsWithoutIt(int dead) {
@@ -142,6 +179,18 @@ class SafeToStopTest extends Story {
 
         assertThat(node(0).node().shards().replicas().statuses())
                 .allMatch(replica -> replica.members().absent().isEmpty());
+    }
+
+    /** Leaves node 2 with room again, and much to copy over a slow link. */
+    private void fallBehind() {
+        fill(List.of(2));
+        for (int round = 0; round < 200; round++) {
+            save(300, i -> "key" + i);
+        }
+        pass(3);
+        network.delay(node(2).name(), Duration.ofMillis(100));
+        node(2).host.disk().makeRoom();
+        await(() -> status().nodes().stream().allMatch(node -> node.up() && !node.diskFull()));
     }
 
     private void fill(List<Integer> nodes) {
