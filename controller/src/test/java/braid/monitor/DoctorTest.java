@@ -195,7 +195,13 @@ final class DoctorTest {
         assertThat(ward.findingsThrough(0)).isNotEmpty().allSatisfy(finding -> {
             assertThat(finding.ailment()).isEqualTo(Ailment.SHORT_OF_A_COPY);
             assertThat(finding.severity()).isEqualTo(Severity.NOTE);
-            assertThat(finding.cause()).containsPattern("copy on node [12] ");
+            assertThat(finding.cause())
+                    .startsWith(
+                            switch (finding.subject()) {
+                                case "shards 4-7" -> "The copy on node 2 ";
+                                case "shards 8-11" -> "The copy on node 1 ";
+                                default -> "The copy on nodes 1, 2 ";
+                            });
         });
 
         ward.world.network().heal();
