@@ -74,7 +74,8 @@ final class Losses {
             CompletableFuture<Void> sameHistory = isMember ? completedFuture(null) : checkJoin(shard, joined);
             return sameHistory
                     .thenRun(() -> requireNoRecovery(shard, joined.recoveries()))
-                    .thenCompose(none -> checkFirstCommit(coordinator, sync, joined));
+                    .thenCompose(none -> checkFirstCommit(coordinator, sync, joined))
+                    .thenCompose(sound -> check(oldCursorsToBeDropped(coordinator, sync)));
         }
         LogEnd known = (LogEnd) sync.known();
         List<Cursor> done = sync.reports().stream()
@@ -85,12 +86,28 @@ final class Losses {
         boolean mayHaveGoneBack = known.stamp() <= shard.marks().coldStartAfter()
                 || known.stamp() > shard.closedStamp()
                 || shard.marks().epochAt(known.stamp()) != known.epoch();
-        // A member's readers check its cursors. One that is fenced is about to drop them.
-        boolean dropsOldCursors = !isMember
-                && done.stream()
-                        .anyMatch(cursor ->
-                                cursor.recoveries() != catalog.recoveries().size());
-        return mayHaveGoneBack || dropsOldCursors ? check(done) : completedFuture(null);
+        return mayHaveGoneBack || !oldCursorsToBeDropped(coordinator, sync).isEmpty()
+                ? check(done)
+                : completedFuture(null);
+    }
+
+    /** Reads check the cursors of the streams that a worker holds. It is about to drop the others, which may predate a recovery. */
+    private List<Cursor> oldCursorsToBeDropped(Coordinator coordinator, Sync sync) {
+        int recoveries = catalog.recoveries().size();
+        return sync.reports().stream()
+                .filter(report -> report.done() != null && report.done().recoveries() != recoveries)
+                .filter(report -> !isHeld(coordinator, sync.member(), report))
+                .map(report -> Objects.requireNonNull(report.done()))
+                .toList();
+    }
+
+    private static boolean isHeld(Coordinator coordinator, long member, Report report) {
+        GroupRecord group = coordinator.register.stored();
+        return group != null
+                && coordinator.sessions.has(member)
+                && report.stream() >= 0
+                && report.stream() < group.seats().size()
+                && Reports.isHeld(group, member, report);
     }
 
     /** A group that is missing may have been lost, which the cursors that its consumer commits can show. */

@@ -14,7 +14,9 @@ import braid.model.HandOff;
 import braid.model.Position;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Readout {
     /** How long a stream's status line waits for its source, which may yet refuse the cursor. */
     private static final long FIRST_WORD_MICROS = 200_000;
+
+    /** How long a page of several streams waits for a word from each. One that seems out of reach may only be slow. */
+    private static final long EVERY_WORD_MICROS = 1_000_000;
 
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
@@ -57,8 +62,13 @@ final class Readout {
     private final @Nullable Group group;
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, Place> places = new TreeMap<>();
+    private final Set<Integer> unheard = new HashSet<>();
+    private final long openedAt;
     private StreamFinder streams = StreamFinder.OF_BATCHES;
     private @Nullable PageEnd pageEnd;
+
+    /** The page takes no more, and only waits to hear whether a stream is refused. */
+    private boolean ending;
 
     /** The batch that is next, and how far it is in the answer. */
     private @Nullable Batch batch;
@@ -78,6 +88,8 @@ final class Readout {
         this.held =
                 site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
         reader.start().forEach(cursor -> places.put(cursor.stream(), Place.at(cursor)));
+        unheard.addAll(places.keySet());
+        this.openedAt = loop.nowMicros();
         exchange.onEnd(held::close);
         exchange.onEnd(reader::close);
     }
@@ -86,8 +98,40 @@ final class Readout {
         exchange.when(StreamFinder.of(exchange.client(), reader, query.untilNow()), this::begin);
     }
 
-    /** Ends the answer where it is. */
+    /** Ends the answer where it is. Streams race anew for each page, so a quick one could hide another's refusal for ever. */
     void end(boolean finished) throws IOException {
+        if (ending || exchange.hasEnded()) {
+            return;
+        }
+        if (unheard.isEmpty() || answer.changes() == 0) {
+            send(finished);
+            return;
+        }
+        ending = true;
+        batch = null;
+        places.keySet().stream().filter(stream -> !unheard.contains(stream)).forEach(reader::remove);
+        exchange.after(Math.max(0, openedAt + EVERY_WORD_MICROS - loop.nowMicros()), this::hearTheRest);
+        hearTheRest();
+    }
+
+    /** Drops the first batch of each stream that the page has not heard of, or throws its refusal. */
+    private void hearTheRest() throws IOException {
+        if (exchange.hasEnded()) {
+            return;
+        }
+        for (Batch first = reader.poll(); first != null; first = reader.poll()) {
+            var unused = first.handOff(); // A later page meets it again.
+            unheard.remove(first.stream());
+            reader.remove(first.stream());
+        }
+        if (unheard.isEmpty() || loop.nowMicros() - openedAt >= EVERY_WORD_MICROS) {
+            send(false);
+        } else {
+            held.set(answer.unsentBytes());
+        }
+    }
+
+    private void send(boolean finished) throws IOException {
         if (exchange.hasEnded()) {
             return;
         }
@@ -130,6 +174,10 @@ final class Readout {
         if (exchange.hasEnded()) {
             return;
         }
+        if (ending) {
+            hearTheRest();
+            return;
+        }
         if (batch == null && reader.isFinished() && !isAtHandOff()) {
             end(true);
             return;
@@ -154,7 +202,7 @@ final class Readout {
     }
 
     private boolean hasBatch() {
-        if (batch == null && !exchange.hasEnded()) {
+        if (batch == null && !ending && !exchange.hasEnded()) {
             batch = reader.poll();
             taken = batch == null ? taken : batch.after();
         }
@@ -163,6 +211,7 @@ final class Readout {
 
     /** Returns whether the answer has come any further. */
     private boolean take(Batch from) throws IOException {
+        unheard.remove(from.stream());
         if (pageEnd != null) {
             pageEnd.onHeardOf(from.stream());
         }
@@ -209,7 +258,7 @@ final class Readout {
             return;
         }
         exchange.when(group.waitingFor(handOff), givers -> {
-            if (exchange.hasEnded()) {
+            if (ending || exchange.hasEnded()) {
                 return;
             }
             if (givers.isEmpty()) {
@@ -229,8 +278,8 @@ final class Readout {
     }
 
     private void onRefusal(BraidException refusal) throws IOException {
-        if (query.isPage() && answer.changes() > 0) {
-            end(false); // The next request gets the refusal.
+        if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
+            send(false); // The refusal passes, or the next request begins with it.
         } else {
             answer.fail(refusal);
         }
