@@ -10,6 +10,6 @@
 
 **Cost.** That request needs the catalog and the shards of those streams.
 
-**Left.** By the code, a worker that is fenced and joins anew before the recovery has dropped its cursors, as one that crashed has, and is not told.
+**Left.** A worker that is fenced and joins anew before the recovery has dropped its cursors, as one that crashed has, and is not told. `KnownIssuesTest` shows it.
 
 **Test.** `WorkersErrorsTest.aWorkerWhoseSessionHasEndedIsToldIfItsPageWasLost`.

@@ -11,6 +11,6 @@ The library's workers keep their subscriptions, and one's refusal ends them all.
 
 **Cost.** A full page waits for its slowest stream to open. While a stream is down, each page takes 1 s, so a worker needs a larger `limit` to keep up.
 
-**Left.** A refusal that takes over 1 s comes only with a later page, if it is quicker then.
+**Left.** A refusal that takes over 1 s comes only with a later page, if it is quicker then. `KnownIssuesTest` shows it.
 
 **Test.** `WorkersErrorsTest.anotherStreamsChangesDoNotHideAnExpiry`.

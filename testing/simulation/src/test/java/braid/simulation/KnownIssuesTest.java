@@ -11,6 +11,7 @@ import braid.config.NodeConfig.Tuning;
 import braid.group.Groups;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
@@ -52,6 +53,25 @@ import org.apache.kafka.common.utils.Utils;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
+    @ExpectedToFail
+    void aWorkersPageHidesNoRefusalThatIsSlowToCome() {
+        var page = new TwoStreamWorker(this).readBesideAnExpiry(1000, 110);
+
+        assertThat(SimHttp.errorIn(page)).as(SYMPTOM).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @ExpectedToFail
+    void aWorkerThatJoinedAnewBeforeARecoveryIsToldOfItsLostPage() {
+        TwoStreamWorker worker = new TwoStreamWorker(this);
+        assertThat(SimHttp.errorIn(worker.commit(worker.readBeforeAnOutage(true))))
+                .isEqualTo(ErrorCode.FENCED);
+        String read = worker.join("1h") + "&until_now=true";
+        world.await(cluster.operator.admin().recover(1));
+        pass(1);
+
+        assertThat(SimHttp.errorIn(worker.call(read, ""))).as(SYMPTOM).isNotNull();
+    }
+
     @ExpectedToFail
     void aReplicaSetThatIsCutOffDuringARecoveryGivesNoNewerChanges() {
         LostRead read = new LostRead(this);

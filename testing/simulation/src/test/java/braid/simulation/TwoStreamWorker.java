@@ -1,0 +1,87 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.group.Groups;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.stream.IntStream;
+
+/** Begins stories about shard 1, with an HTTP worker whose group, node and other stream are those of shard 0. */
+final class TwoStreamWorker {
+    private final String group = IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "team" + i)
+            .filter(name -> Groups.shardOf(name, 2) == 0)
+            .findFirst()
+            .orElseThrow();
+
+    private final Story story;
+
+    TwoStreamWorker(Story story) {
+        this.story = story;
+    }
+
+    /** Asks for a page once the stream of shard 1 has expired, and the other has a change. */
+    JsonNode readBesideAnExpiry(int limit, int delayMillis) {
+        story.start(new Plan(6, 2, Story.keeping(Duration.ofSeconds(10)), Story.SMALL), 20, 2);
+        String read = join("1h");
+        Write doomed = story.save(story.keyIn(1));
+        story.pass(10);
+        story.await(() ->
+                story.readToEnd(story.reader().afterStamp(doomed.position().stamp() - 1))
+                                .failure()
+                        != null);
+        story.pass(1);
+        story.save(story.keyIn(0));
+        story.cluster.replicasOf(1).forEach(node -> story.network.delay(node.name(), Duration.ofMillis(delayMillis)));
+
+        return call(read + "&limit=" + limit, "");
+    }
+
+    /** Returns a page. Shard 1 has since lost its majority, and the session has ended. */
+    JsonNode readBeforeAnOutage(boolean isLost) {
+        story.start(6, 2, 20, 2);
+        String read = join("10s") + "&until_now=true";
+        put("kept");
+        JsonNode page = call(read, "");
+        story.pass(1);
+        SimNode survivor = story.followerOf(1);
+        story.network.isolate(survivor.name());
+        put("lost");
+        if (isLost) {
+            page = call(read, "");
+        }
+        assertThat(page.required("changes")).hasSize(isLost ? 2 : 1);
+        story.cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        story.network.blackHoleConnections(survivor.name());
+        story.network.heal();
+        story.pass(15);
+        return page;
+    }
+
+    private void put(String value) {
+        story.world.await(story.cluster.operator.writer().put("orders", story.keyIn(1), value));
+    }
+
+    /** Returns the new worker's request for a page. */
+    String join(String session) {
+        String body = "{\"feed\": \"changes\", \"session\": \"" + session + "\"}";
+        JsonNode joined = call("POST /v1/groups/" + group + "/workers", body);
+        return "GET /v1/feeds/changes/changes?group=" + group + "&worker="
+                + joined.required("worker").asText();
+    }
+
+    JsonNode commit(JsonNode page) {
+        return call(
+                "POST /v1/groups/" + group + "/checkpoints",
+                page.required("commit").toString());
+    }
+
+    JsonNode call(String request, String body) {
+        StringBuilder heard = HttpCutTest.ask(story.cluster, 0, request, body);
+        story.await(() -> heard.toString().contains("}\n"));
+        return SimHttp.parse(heard.substring(heard.indexOf("{")));
+    }
+}
