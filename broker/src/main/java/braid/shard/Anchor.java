@@ -9,7 +9,14 @@ import braid.model.ErrorCode;
 import braid.replication.Replicas;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +36,9 @@ public final class Anchor {
 
     private static final String PREFIX = "anchor.";
 
+    /** The record again, as the name of an empty file. A full disk has room for that, and a bad sector spares it. */
+    private static final Pattern SPARE_RECORD = Pattern.compile(FILE + "\\.(-?\\d+)".repeat(RECORD.count()));
+
     /** The file by which an operator says that the disk has gone back in a way that leaves no trace. */
     private static final String RESTORED = "restored";
 
@@ -44,7 +54,7 @@ public final class Anchor {
     Anchor(Host host) throws IOException {
         this.host = host;
         this.disk = host.disk();
-        long[] record = RECORD.read(disk);
+        long[] record = readRecord(disk);
         this.number = record == null ? 0 : record[0];
         this.isCopy = isSaidToBeRestored(disk) || (record != null && !holds(record));
     }
@@ -65,7 +75,7 @@ public final class Anchor {
                     ErrorCode.CONFLICT,
                     "The folder has the file '" + RESTORED + "', so it counts as a backup wherever it is.");
         }
-        long[] record = RECORD.read(disk);
+        long[] record = readRecord(disk);
         if (!replace(disk, record == null ? 1 : record[0] + 1, true)) {
             throw new BraidException(ErrorCode.DISK_FULL, "The folder's disk is full. Free some room.");
         }
@@ -114,6 +124,10 @@ public final class Anchor {
     /** A crash at any point leaves a record that fits its file. Returns false if there was no room. */
     private static boolean replace(Disk disk, long number, boolean isFirst) throws IOException {
         String next = PREFIX + number;
+        for (String spare : disk.list(next + ".")) {
+            disk.delete(spare);
+            disk.syncFolder();
+        }
         disk.delete(next);
         try (Disk.File file = disk.create(next)) {
             file.sync();
@@ -122,15 +136,37 @@ public final class Anchor {
         }
         disk.syncFolder();
         Disk.Identity identity = disk.identityOf(next);
-        if (!RECORD.write(disk, isFirst, number, identity.number(), identity.born(), identity.changed())) {
+        long[] record = {number, identity.number(), identity.born(), identity.changed()};
+        String spare = PREFIX + Arrays.stream(record).mapToObj(Long::toString).collect(Collectors.joining("."));
+        try {
+            disk.create(spare).close();
+            disk.syncFolder();
+        } catch (Disk.FullException noRoom) {
+            // The record itself may have room.
+        }
+        if (!RECORD.write(disk, isFirst, record)) {
             return false;
         }
         for (String name : disk.list(PREFIX)) {
-            if (!name.equals(next)) {
+            if (!name.equals(next) && !name.equals(spare)) {
                 disk.delete(name);
             }
         }
         return true;
+    }
+
+    private static long @Nullable [] readRecord(Disk disk) throws IOException {
+        long[] record = RECORD.read(disk);
+        return record != null
+                ? record
+                : disk.list(PREFIX).stream()
+                        .map(SPARE_RECORD::matcher)
+                        .filter(Matcher::matches)
+                        .map(name -> IntStream.rangeClosed(1, RECORD.count())
+                                .mapToLong(group -> Long.parseLong(name.group(group)))
+                                .toArray())
+                        .max(Comparator.comparingLong(numbers -> numbers[0]))
+                        .orElse(null);
     }
 
     private boolean holds(long[] record) throws IOException {

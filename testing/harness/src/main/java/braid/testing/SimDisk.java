@@ -51,6 +51,7 @@ public final class SimDisk implements Disk {
     private int operationsLeft = NEVER;
     private boolean stalled;
     private boolean copiesOnWrite;
+    private boolean emptyFilesAreFree;
     private int slowness = 1;
     private long slowJobsEndMicros;
     private boolean syncFails;
@@ -73,7 +74,7 @@ public final class SimDisk implements Disk {
     @Override
     public File create(String name) throws IOException {
         if (!files.containsKey(name)) {
-            if (freeBytes() == 0) {
+            if (freeBytes() == 0 && !emptyFilesAreFree) {
                 throw new FullException("No room for " + name);
             }
             SimFile file = new SimFile();
@@ -131,6 +132,11 @@ public final class SimDisk implements Disk {
     /** Makes writing over a file's content need as much free room as adding to it, as on btrfs. */
     public void copyOnWrite() {
         copiesOnWrite = true;
+    }
+
+    /** Lets a full disk still make empty files, as one with spare inodes does. */
+    public void spareInodes() {
+        emptyFilesAreFree = true;
     }
 
     public void makeRoom() {

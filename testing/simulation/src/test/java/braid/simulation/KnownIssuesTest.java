@@ -323,7 +323,7 @@ class KnownIssuesTest extends Story {
         start(3, 2, 20, 1);
         world.await(cluster.operator.writer().put("orders", "key", "value"));
         pass(4);
-        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.crash());
         node(2).restart();
         pass(5);
         world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());

@@ -1,7 +1,6 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.Batch;
@@ -10,7 +9,6 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
-import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.KafkaProtocol.ClaimOffset;
@@ -76,10 +74,7 @@ final class RestoreTest extends Story {
         restore(backup, Duration.ZERO);
         put(50);
 
-        assertThatThrownBy(() -> world.await(cluster.operator.call(new ClaimOffset(changes.id(), 0, lost, 1, false))))
-                .isInstanceOfSatisfying(
-                        BraidException.class,
-                        why -> assertThat(why.code()).isIn(ErrorCode.CURSOR_UNSAFE, ErrorCode.CURSOR_FOREIGN));
+        assertOfAnotherHistory(lost);
     }
 
     @Test
@@ -100,7 +95,7 @@ final class RestoreTest extends Story {
         restore(backup, Duration.ZERO);
         put(50);
 
-        assertUnsafe(lost);
+        assertOfAnotherHistory(lost);
     }
 
     @ParameterizedTest
@@ -248,6 +243,55 @@ final class RestoreTest extends Story {
         assertThat(recoveries()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupIsNoticedThoughItsAnchorsRecordIsDamagedOrHadNoRoom(boolean full) throws IOException {
+        start(3, 2, 20, 1);
+        cluster.nodes.forEach(node -> node.host.disk().spareInodes());
+
+        assertUnsafe(loseByABackupWithoutARecord(full));
+    }
+
+    @ExpectedToFail
+    void aBackupIsNoticedThoughItsDisksHadNoRoomForAnEmptyFile() throws IOException {
+        start(3, 2, 20, 1);
+
+        loseByABackupWithoutARecord(true);
+
+        assertThat(recoveries()).as(ExpectedToFail.SYMPTOM).isNotEmpty();
+    }
+
+    /** With {@code full}, the folders have no anchor, as after an upgrade, and their nodes run on full disks. Returns a lost offset. */
+    private long loseByABackupWithoutARecord(boolean full) throws IOException {
+        put(10);
+        cluster.nodes.forEach(node -> node.host.kill());
+        for (SimNode node : cluster.nodes) {
+            SimDisk disk = node.host.disk();
+            for (String name : full ? disk.list(Anchor.FILE) : List.of(Anchor.FILE)) {
+                disk.delete(name);
+            }
+            disk.create(Anchor.FILE).close();
+            disk.syncFolder();
+        }
+        for (int start = 0; full && start < 2; start++) {
+            cluster.nodes.forEach(node -> node.host.disk().fill(0));
+            cluster.nodes.forEach(SimNode::restart);
+            pass(25);
+            cluster.nodes.forEach(node -> node.host.kill());
+        }
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        List<SimDisk.Image> backup =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        long lost = put(20);
+        assertThat(recoveries()).isEmpty();
+
+        restore(backup, Duration.ZERO);
+        put(50);
+        return lost;
+    }
+
     @Test
     void aBackupThatHasTheSignOfAMoveIsNoticedAllTheSame() throws IOException {
         start(3, 2, 20, 1);
@@ -393,6 +437,13 @@ final class RestoreTest extends Story {
 
     private void assertUnsafe(long offset) {
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> positionOf(offset));
+    }
+
+    /** Each history's offsets have a random shift, so another's lie either before the present era or beyond its end. */
+    private void assertOfAnotherHistory(long offset) {
+        assertRefused(
+                offset < put(0) ? ErrorCode.CURSOR_UNSAFE : ErrorCode.CURSOR_FOREIGN,
+                () -> world.await(cluster.operator.call(new ClaimOffset(changes.id(), 0, offset, 1, false))));
     }
 
     private List<Catalog.Recovery> recoveries() {
