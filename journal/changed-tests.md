@@ -147,6 +147,29 @@ A fourth model, which wrote none of these changes, judged each from its diff and
 | The promises of `docs/nodes.md` | A node with lost changes may stop if a clock is wrong, and `go-back` keeps the other side's settings. | No | **Weaker.** The first is a fix's cost, and the second [an open bug](bugs/way-back-drops-a-setting.md). |
 | The promises of `docs/kafka.md` and `docs/storage.md` | With wrong clocks, a new group may skip and a start by time may expire. With `acks=0`, a producer that exits may lose what is in its socket, or more if many exit at once. | They promised more than the product does. | **Weaker.** The first two are known issues with tests. [The last](bugs/flood-without-acks-lost-records.md) is neither listed nor tested, and needs no failure, though the table above it promises each record then. |
 
+## Fifth review
+
+A fifth model, which wrote none of these changes, judged each from its diff and from today's code. It ran today's form of the first eight. Unless a row says so, it did not run the earlier form.
+
+| Test or promise | The change | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- | --- |
+| `SlowReadersTest` | Its draft allowed 32 MiB of a heap of 64, and failed. It now allows the rings' 16 MiB more. | Not shown. The manual's bounds, the rings and an eighth of the heap, come to 24 MiB. | **Looser, and it misses the peak.** It looks only 0.3 s after the readers have taken a page, and sees 33 MiB at most, or 229 without the fix. The same counter, read every millisecond under the same load, shows 167 MiB in mergers with the fix, and 470 with three times the readers. So [the bug](bugs/slow-readers-of-many-feeds.md) is fixed only in part. |
+| `WorkersErrorsTest.anotherStreamsChangesDoNotHideAnExpiry` | Its case with links delayed by 110 ms is now a known issue, and expected to fail. | No | **No: [the bug](bugs/page-hid-a-streams-error.md) is open there,** and the README lists it. The steps and the assertion are the same. Delays of up to 90 ms get the error, but the test keeps only 15 ms, so it has lost its case of a refusal that comes after the page would have been sent. |
+| `RestoreTest`, offsets of another history | One test asked the offsets' arithmetic for `CURSOR_UNSAFE`, and one took either of two errors. Both now ask the server, and demand `CURSOR_UNSAFE` below the end and `CURSOR_FOREIGN` beyond it. | Yes. The first held only if the lost history had drawn the lower shift. | Yes, and the second is stricter. Today's draws give each test another of the two cases. On one real node, librdkafka's fetch of either kind gets `TOPIC_AUTHORIZATION_FAILED` and no record. A commit of the higher gets `OFFSET_OUT_OF_RANGE`. One of the lower is stored, on purpose, and the group's next consumer gets the error. |
+| `KnownIssuesTest.nodesThatLostNothingRejoinThoughTheirClocksAreBehind` | It cuts the power, where it killed the processes. | It depended on the random draws. The earlier form was run, and no longer shows the bug, which is not fixed. | Yes. Its assertions are the same, and it fails at its symptom. Nothing in it forces the state that the bug needs. |
+| `WriterTest`, an idle session | It is kept, unless the shard may have forgotten it. | Yes. It demanded [a bug's cause](bugs/quiet-writer-not-told.md). | Stricter. It checks both outcomes, and `WritersTest` has a writer that a shard really forgets. |
+| `LeftOutCatalogTest`, equal safe points | Both survivors are followers, and it asserts that their safe points are equal. | Yes. It was run without its fix, and passed. | Stricter. It fails without the fix. |
+| `DoctorTest`, a cut between two nodes | Where a third node leads, the finding must name both. | Outdated. Such a cut [went unseen](bugs/safe-to-stop-with-followers-cut-apart.md). | Stricter. It names the node for each range of shards, where either would do. As before, any one finding is enough. |
+| `WrongClocksTest.leapAndGoBackTo` | It waits for the lead to grow by half a year, not to be above that. | Only for a second leap, for which it would not wait | Yes. For a first leap it is the same. |
+| `DebeziumTest`'s setup | `migrations.sql` runs through `psql`, and a copy starts only once the table of notifications exists. | The first was outdated: the file now commits, and the manual says `psql -f`. The second was a race. | Yes. No assertion changed. By the code, a copy that starts before that table exists ends with an error, and no test has that. |
+| The known issue `wide-flood-ends-small-heaps` | It fills no disk, and its control has a larger heap. | Yes. Its control showed the bug too. | Yes. Its verdict is the same. It is listed as `sometimes`, so it need not show. |
+| `KafkaSecurityTest`, a refused handshake | The client's id has a line end. | No | Stricter |
+| `RestartTimesTest`, `FreeingRoomTest`, `LostBatchesTest` and `RepeatedCountsTest` | Helpers are shared with new tests. | No | Yes. Earlier tests have the same steps and assertions. |
+| The promises of `docs/kafka.md` | Each record is saved only with `acks=1` or `all`. An offset beyond the end has two exceptions, and a producer's notice of a loss has one. | They promised more than the product does. | **Weaker.** Each is a known issue with a test. Of [three losses](bugs/producer-without-acks-loses-records.md) with `acks=0`, one is tested. |
+| The promises of `docs/storage.md` | A start by time can expire after a leap that outlasted retention. On full disks, a size limit can take a file for each node where one would do. | No | **Weaker.** Both are costs of fixes. [The first](bugs/trim-in-a-leap-hid-expired-changes.md) is a known issue. [The second](bugs/size-limit-left-disks-full.md) is neither listed nor tested. |
+| The promises of `docs/nodes.md` and `docs/backup.md` | `--force` without a preview gives up a stalled survivor. A newer folder that starts early can give a restored cluster its catalog. | They left that out. | **Weaker.** The first is a known issue. [The second](bugs/newer-folder-kept-a-lost-catalog.md) is not, and its test asks only that the nodes agree. |
+| The promise of `docs/debezium.md` | Columns of some types are left out or become null, and the program cannot tell. | It promised more than Debezium does. | **Weaker.** That copy is wrong in silence, with no known issue and no test, and the README calls it exact. |
+
 ## The round's scripts
 
 The round began with a script for each known bug, which fails while its bug shows. These eight were thought to be wrong. A model that wrote none of the
