@@ -86,10 +86,10 @@ public final class Borrowing {
             }
             try {
                 HistoryFile.use(archive.disk(), shard, stored.start(), file -> {
-                    Optional<Window> last = file.windows(view.windowCount(stored.start(), file)).stream()
-                            .filter(window -> !window.directory().loans().areWithin(present))
+                    Optional<Extent> last = file.windows(view.windowCount(stored.start(), file)).stream()
+                            .filter(window -> !window.loans().areWithin(present))
                             .reduce((earlier, later) -> later);
-                    return last.isPresent() ? last.get().readWhole(file) : Bytes.EMPTY;
+                    return last.isPresent() ? file.window(last.get()).readWhole(file) : Bytes.EMPTY;
                 });
             } catch (DamageException found) {
                 lost.add(found);

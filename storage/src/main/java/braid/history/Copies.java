@@ -6,6 +6,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -140,9 +141,9 @@ public final class Copies {
     private Shape soundPart(HistoryView view, long stamp) {
         long start = startBefore(view, stamp);
         int open = view.openWindows(start);
-        List<Window> windows = HistoryFile.use(
+        List<Extent> windows = HistoryFile.use(
                 archive.disk(), shard, start, file -> file.soundWindows(open < 0 ? Summary.MAX_WINDOWS : open));
-        Summary summary = Summary.of(shard, start, windows);
+        Summary summary = Summary.of(shard, start, windows, Collections.emptySortedMap());
         boolean ended =
                 open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
         return new Shape(new Outline(start, summary.ends(), ended, !ended), summary.offsets());

@@ -12,7 +12,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,8 @@ final class HistoryFile implements Closeable {
     }
 
     record Header(int shard, long start, Bytes endPositions) {}
+
+    record Contents(List<Extent> windows, Summary summary) {}
 
     private record Trailer(long end, long endedAtMillis, long summaryOffset, long highestTime, Loans loans) {}
 
@@ -104,18 +108,13 @@ final class HistoryFile implements Closeable {
     }
 
     /** Returns the summary and the trailer that follow a file's windows. */
-    static Bytes encodeEnding(Summary summary, List<Window> windows, long endedAtMillis) {
+    static Bytes encodeEnding(Summary summary, List<Extent> windows, long endedAtMillis) {
         Loans loans = loansOf(windows);
         ByteWriter trailer = new ByteWriter();
         trailer.writeFixed(summary.through(), Long.BYTES);
         trailer.writeFixed(endedAtMillis, Long.BYTES);
         trailer.writeFixed(windows.get(windows.size() - 1).endOffset(), Long.BYTES);
-        trailer.writeFixed(
-                windows.stream()
-                        .mapToLong(window -> window.directory().highestTime())
-                        .max()
-                        .orElse(0),
-                Long.BYTES);
+        trailer.writeFixed(windows.stream().mapToLong(Extent::highestTime).max().orElse(0), Long.BYTES);
         trailer.writeFixed(loans.first(), Integer.BYTES);
         trailer.writeFixed(loans.last(), Integer.BYTES);
         trailer.writeFixed(loans.bytes(), Long.BYTES);
@@ -125,8 +124,8 @@ final class HistoryFile implements Closeable {
         return out.view();
     }
 
-    static Loans loansOf(List<Window> windows) {
-        return windows.stream().map(window -> window.directory().loans()).reduce(Loans.NONE, Loans::plus);
+    static Loans loansOf(List<Extent> windows) {
+        return windows.stream().map(Extent::loans).reduce(Loans.NONE, Loans::plus);
     }
 
     Header header() throws IOException {
@@ -153,31 +152,50 @@ final class HistoryFile implements Closeable {
         return window;
     }
 
+    Window window(Extent extent) throws IOException {
+        return window(extent.offset(), extent.after());
+    }
+
     /** Finds the first windows by following their directories from the header. */
-    List<Window> windows(int count) throws IOException {
-        List<Window> windows = new ArrayList<>();
-        follow(wholeHeader().length(), count, windows);
+    List<Extent> windows(int count) throws IOException {
+        List<Extent> windows = new ArrayList<>();
+        follow(wholeHeader().length(), count, windows, (directory, index) -> {});
         return windows;
     }
 
+    /** Does the same, and makes their summary. */
+    Contents contents(int count) throws IOException {
+        List<Extent> windows = new ArrayList<>();
+        TreeMap<Long, Long> masks = new TreeMap<>();
+        follow(wholeHeader().length(), count, windows, (directory, index) -> {
+            for (Directory.Entry entry : directory.entries()) {
+                masks.merge(entry.partition(), 1L << index, (a, b) -> a | b);
+            }
+        });
+        return new Contents(windows, Summary.of(shard, start, windows, masks));
+    }
+
     /** Finds as many of the first windows as come before any damage. */
-    List<Window> soundWindows(int count) throws IOException {
-        List<Window> windows = new ArrayList<>();
+    List<Extent> soundWindows(int count) throws IOException {
+        List<Extent> windows = new ArrayList<>();
         long firstOffset = wholeHeader().length();
         try {
-            follow(firstOffset, count, windows);
+            follow(firstOffset, count, windows, (directory, index) -> {});
         } catch (IOException | MalformedException damage) {
             // Nothing says where the next window starts.
         }
         return windows;
     }
 
-    private void follow(long firstOffset, int count, List<Window> windows) throws IOException {
+    /** Holds one directory at a time: those of a whole file may not fit in the heap. */
+    private void follow(long firstOffset, int count, List<Extent> windows, ObjIntConsumer<Directory> visit)
+            throws IOException {
         long offset = firstOffset;
         long after = start;
         while (windows.size() < count) {
             Window window = window(offset, after);
-            windows.add(window);
+            visit.accept(window.directory(), windows.size());
+            windows.add(Extent.of(window));
             offset = window.endOffset();
             after = window.directory().through();
         }

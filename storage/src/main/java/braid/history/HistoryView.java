@@ -37,7 +37,9 @@ record HistoryView(int shard, long edition, long[] starts, long trimmedThrough, 
 
     /** Reads an ended file's summary, or makes one for the open file. */
     Summary summary(long start, HistoryFile file) throws IOException {
-        return openWindows(start) < 0 ? file.summary() : Summary.of(shard, start, file.windows(openWindows(start)));
+        return openWindows(start) < 0
+                ? file.summary()
+                : file.contents(openWindows(start)).summary();
     }
 
     /** Throws unless the file that {@link #startBefore} chose does hold what follows the stamp. */

@@ -117,8 +117,9 @@ final class HistoryWriter {
 
     /** Adds the summary and the trailer to a file whose windows are durable. */
     StoredFile end(long start, int windowCount, long nowMillis) throws IOException {
-        List<Window> windows = HistoryFile.use(disk, shard, start, file -> file.windows(windowCount));
-        Summary summary = Summary.of(shard, start, windows);
+        HistoryFile.Contents contents = HistoryFile.use(disk, shard, start, file -> file.contents(windowCount));
+        List<Extent> windows = contents.windows();
+        Summary summary = contents.summary();
         long offset = windows.get(windowCount - 1).endOffset();
         StoredFile before = describe(start);
         long endedAtMillis = before.end() == summary.through() ? before.endedAtMillis() : nowMillis;
@@ -197,10 +198,11 @@ final class HistoryWriter {
 
     /** Copies into a file's holes what it has in one kept segment, and makes that durable. */
     void bringHome(HistoryView view, long start, int segment) throws IOException {
-        List<Window> windows = HistoryFile.use(disk, shard, start, file -> file.windows(view.windowCount(start, file)));
-        for (Window window : windows) {
-            if (window.directory().loans().include(segment)) {
-                Part filling = HistoryFile.use(disk, shard, start, file -> window.bodiesIn(segment, file));
+        List<Extent> windows = HistoryFile.use(disk, shard, start, file -> file.windows(view.windowCount(start, file)));
+        for (Extent window : windows) {
+            if (window.loans().include(segment)) {
+                Part filling = HistoryFile.use(
+                        disk, shard, start, file -> file.window(window).bodiesIn(segment, file));
                 change(start, file -> filling.writeTo(file, window.offset()));
             }
         }
@@ -241,7 +243,7 @@ final class HistoryWriter {
             return next;
         }
         return HistoryFile.use(disk, shard, start, file -> {
-            List<Window> before = file.windows(part - 1);
+            List<Extent> before = file.windows(part - 1);
             long offset = part == 1
                     ? file.wholeHeader().length()
                     : before.get(part - 2).endOffset();

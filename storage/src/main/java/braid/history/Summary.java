@@ -3,7 +3,7 @@ package braid.history;
 import braid.model.PartitionSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.SortedMap;
 
 /**
  * The readiness set of one file: for each partition in it, the windows that hold some of its changes. A reader whose
@@ -16,18 +16,12 @@ import java.util.TreeMap;
 record Summary(int shard, long start, long[] ends, long[] offsets, long[] partitions, long[] masks) {
     static final int MAX_WINDOWS = Long.SIZE;
 
-    static Summary of(int shard, long start, List<Window> windows) {
-        TreeMap<Long, Long> masks = new TreeMap<>();
-        for (int i = 0; i < windows.size(); i++) {
-            for (Directory.Entry entry : windows.get(i).directory().entries()) {
-                masks.merge(entry.partition(), 1L << i, (a, b) -> a | b);
-            }
-        }
+    static Summary of(int shard, long start, List<Extent> windows, SortedMap<Long, Long> masks) {
         return new Summary(
                 shard,
                 start,
-                windows.stream().mapToLong(w -> w.directory().through()).toArray(),
-                windows.stream().mapToLong(Window::offset).toArray(),
+                windows.stream().mapToLong(Extent::through).toArray(),
+                windows.stream().mapToLong(Extent::offset).toArray(),
                 masks.keySet().stream().mapToLong(id -> id).toArray(),
                 masks.values().stream().mapToLong(mask -> mask).toArray());
     }
