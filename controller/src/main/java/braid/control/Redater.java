@@ -101,7 +101,7 @@ final class Redater {
 
     /** Returns the first time after this one that a change may have. */
     private CompletableFuture<Long> firstTaken(Dates dates, long afterMillis, long highest) {
-        return Futures.all(dates.datedAfter(afterMillis, highest).stream()
+        return Futures.all(dates.mayHaveChangesAfter(afterMillis, highest).stream()
                         .map(span -> askAll(shard -> new FirstChange(shard, span.after()))
                                 .thenApply(Collections::min)
                                 .thenApply(first -> first <= span.through() ? dates.millisOf(first) : Long.MAX_VALUE))

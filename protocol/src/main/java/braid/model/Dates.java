@@ -118,16 +118,34 @@ public record Dates(List<Shift> shifts) {
                 .orElse("");
     }
 
-    /** Returns the stamps up to {@code through} that are dated after a time. */
-    public List<Span> datedAfter(long millis, long through) {
+    /**
+     * Returns the stamps up to {@code through} that may have a change dated after a time. Shifts have recorded where there is
+     * none, which shards no longer know once they have trimmed a later change.
+     */
+    public List<Span> mayHaveChangesAfter(long millis, long through) {
         return IntStream.rangeClosed(0, shifts.size())
                 .mapToObj(i -> new Span(
                         Math.max(
                                 i == 0 ? Stamps.NONE : shifts.get(i - 1).after,
-                                Stamps.ofMillis(millis + 1 + leadBefore(i)) - 1),
-                        i < shifts.size() ? shifts.get(i).after : through))
+                                Stamps.ofMillis(firstTakenMillis(i, millis) + leadBefore(i)) - 1),
+                        i < shifts.size() ? lastTakenStamp(shifts.get(i)) : through))
                 .filter(span -> span.after < span.through)
                 .toList();
+    }
+
+    /** Returns the first time after this one that a change between a shift and the one before may have. */
+    private long firstTakenMillis(int index, long afterMillis) {
+        long first = afterMillis + 1;
+        for (int i = shifts.size() - 1; i >= index; i--) {
+            if (backToMillis(i) < first) {
+                first = Math.max(first, Math.min(shifts.get(i).takenFromMillis, fromMillis(index) + 1));
+            }
+        }
+        return first;
+    }
+
+    private static long lastTakenStamp(Shift shift) {
+        return Math.min(shift.after, Stamps.ofMillis(Stamps.toMillis(shift.after) - shift.idleMillis + 1) - 1);
     }
 
     private boolean passesOnlyMisdated(int index, long millis, long nowMillis) {

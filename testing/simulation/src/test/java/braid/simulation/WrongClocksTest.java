@@ -345,6 +345,35 @@ class WrongClocksTest extends Story {
                         cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, before.toEpochMilli()))));
     }
 
+    /** Each step sets the clocks, in hours, and saves a change or only reads. The first leap's times are still to come. */
+    @ParameterizedTest
+    @ValueSource(strings = {"24 save", "24 read", "24 save,12 save", "0 save,24 read,-1 save"})
+    void aStartByTimeWorksAfterASecondLeapThoughRetentionHasPassedTheFirst(String steps) {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        for (String leap : List.of(steps, "24 save")) {
+            for (String step : (leap + ",0 save").split(",", -1)) {
+                setAllClocks(Duration.ofHours(Integer.parseInt(step.split(" ", -1)[0])), false);
+                pass(3);
+                if (step.endsWith("save")) {
+                    save(keyIn(0));
+                } else {
+                    read(ReadOptions.feed("changes").untilNow());
+                }
+            }
+            pass(60);
+            assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
+        }
+        save(keyIn(0));
+        pass(2);
+        Instant between = now();
+        pass(1);
+        Write last = save(keyIn(0));
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(between)).untilNow()))
+                .extracting(Change::stamp)
+                .containsExactly(last.position().stamp());
+    }
+
     @Test
     void aStartAfterTheLastChangeSkipsNoneThatClocksWhichWereBehindHaveMisdatedSince() {
         start(3, 2, 20, 1);
