@@ -6,14 +6,17 @@
 
 **Cause.** A shard sees a loss by the numbers of a session, and the library replaced an idle session in case the shard had forgotten it.
 
-**Fix.** An idle session that has saved a batch asks the shard up to which stamp it has forgotten sessions. It ends only if it may be among them and there has been no recovery.
+**Fix.** An idle session that has saved a batch asks the shard up to which stamp it has forgotten sessions, and ends only if it may be among them.
 
-**Still open.** A session also ends when a batch is refused for good, since its numbers are then in doubt. A later loss of its earlier batches is not told, unless it takes a batch of the
-next session too. That needs a check of one session by the batches of another, which was not tried.
+A second tester found two holes. A session also ends when a batch is refused for good, as one for a lost table is. And two histories can have equally many recoveries.
+So a writer now keeps a checksum of the shard's last recovery with its last saved batch. If that batch's session has ended and the checksum changes, its next write fails.
 
-**Cost.** The answer to `OpenSession` has one more field. A write after five quiet minutes on its shard takes one more round trip, which a writer that was busy elsewhere used to be spared.
-A writer that is forgotten after 10,000 others gets `WRITER_FORGOTTEN` once if any shard was recovered meanwhile.
+**Still open.** A writer that has just been told is not told of a second loss, unless it has saved a batch in between. A survivor can serve before its recovery is on record,
+so a new checksum alone could tell it twice of one loss.
 
-**Test.** `LostHistoryTest.soIsOneThatHasLongBeenQuietOnThatShard`, whose four cases failed without the fix. `aQuietWriterThatLostNothingGoesOn` and
-`WritersTest.aQuietWriterThatWasForgottenGoesOn` guard against needless errors. `aWriterWhoseLastWriteWasRefusedIsToldOfALaterLoss` is expected to fail.
+**Cost.** The answer to `OpenSession` has two more fields. A write after five quiet minutes on its shard takes one more round trip, which a writer that was busy elsewhere used to be spared.
+A writer whose session had ended gets `WRITER_FORGOTTEN` once after its shard's recovery, even if it lost nothing.
+
+**Test.** `LostHistoryTest.soIsOneThatHasLongBeenQuietOnThatShard`, whose four cases failed without the fix, as did `aWriteToALostTableDoesNotHideALossInAKeptOne`. `aQuietWriterThatLostNothingGoesOn` and
+`WritersTest.aQuietWriterThatWasForgottenGoesOn` guard against needless errors. `aWriterThatWasJustToldOfALossIsToldOfTheNext` is expected to fail.
 `WriterTest.anIdleSessionIsReplacedBeforeTheShardCanForgetIt` demanded the cause, and was replaced.

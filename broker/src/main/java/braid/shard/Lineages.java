@@ -34,7 +34,8 @@ public final class Lineages {
                         shard.closedStamp(),
                         catalog.recoveries().size(),
                         shard.tenure().now(),
-                        shard.sessions().forgottenThrough())));
+                        shard.sessions().forgottenThrough(),
+                        lastRecoveryOf(shard.id(), catalog))));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
@@ -92,6 +93,14 @@ public final class Lineages {
             known++;
         }
         return known;
+    }
+
+    private static int lastRecoveryOf(int shard, Catalog catalog) {
+        int count = catalog.recoveries().size();
+        while (count > 0 && !catalog.recoveries().get(count - 1).concerns(shard)) {
+            count--;
+        }
+        return catalog.checksumOfRecovery(count);
     }
 
     private static CompletableFuture<Long> closedUnlessAt(Shard shard, long enough, long stamp) {

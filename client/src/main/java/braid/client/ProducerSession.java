@@ -5,6 +5,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -84,7 +85,16 @@ final class ProducerSession {
     private @Nullable SessionOpened opened;
     private long id;
     private long lastNumber;
-    private long lastStamp;
+
+    /** Of the last saved batch of any session, unless the writer has since been told of a loss. */
+    private long lastStamp = Stamps.NONE;
+
+    /** The shard's {@linkplain SessionOpened#lastRecovery last recovery}, as last heard. */
+    private int lastRecovery;
+
+    /** What that was when the last batch was saved. */
+    private int savedAfter;
+
     /** Where the present attempt went. A refusal from anywhere else is stale. */
     private @Nullable Link link;
 
@@ -138,13 +148,13 @@ final class ProducerSession {
      * head start.
      */
     void openAhead() {
-        if (isIdle() && (opened == null || (lastNumber == 0 && loop.nowMicros() - savedAt > IDLE_MICROS / 2))) {
+        if (isIdle() && lastStamp == Stamps.NONE && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
             long before = id;
             Futures.whenDone(
                     loop,
                     route.link().call(new OpenSession(shard)),
                     answer -> {
-                        if (isIdle() && id == before) {
+                        if (isIdle() && id == before && lastStamp == Stamps.NONE) {
                             onOpened(answer);
                         }
                     },
@@ -212,6 +222,7 @@ final class ProducerSession {
             }
             InFlight saved = inFlight.remove();
             lastStamp = answer.stamp();
+            savedAfter = lastRecovery;
             onProgress();
             window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
             outcomes.save(saved.writes, answer);
@@ -323,19 +334,24 @@ final class ProducerSession {
     private void onOpened(SessionOpened answer) {
         stale = false;
         deadlines.onInTime(answer.time(), loop.nowMicros());
-        if (opened != null && (!inFlight.isEmpty() || canShowALoss(opened, answer))) {
+        lastRecovery = answer.lastRecovery();
+        // Only a session's own numbers show a shard that it has lost its batches, so it lasts while the shard remembers
+        // it.
+        if (opened != null && (!inFlight.isEmpty() || (lastNumber > 0 && answer.forgottenThrough() < lastStamp))) {
             opened = new SessionOpened(opened.since(), answer.recoveries());
-            return;
+        } else {
+            opened = answer;
+            id = loop.random().nextLong();
+            lastNumber = 0;
+            onProgress();
         }
-        opened = answer;
-        id = loop.random().nextLong();
-        lastNumber = 0;
-        onProgress();
-    }
-
-    /** Only a session's own numbers show a shard that it has lost its batches. So it ends only if it may have been forgotten with none lost. */
-    private boolean canShowALoss(SessionOpened before, SessionOpened now) {
-        return lastNumber > 0 && (now.forgottenThrough() < lastStamp || now.recoveries() != before.recoveries());
+        boolean savedOnlyInEndedSessions = lastStamp != Stamps.NONE && lastNumber == inFlight.size();
+        if (savedOnlyInEndedSessions && savedAfter != lastRecovery) {
+            fail(
+                    new BraidException(
+                            ErrorCode.WRITER_FORGOTTEN,
+                            "The shard was restored or recovered by force, and may have lost writes that it had acknowledged to this writer."));
+        }
     }
 
     /**
@@ -450,6 +466,9 @@ final class ProducerSession {
     private void abandon(BraidException why) {
         List<InFlight> abandoned = List.copyOf(inFlight);
         inFlight.clear();
+        if (why.code() == ErrorCode.WRITER_FORGOTTEN) {
+            lastStamp = Stamps.NONE;
+        }
         opened = null;
         startOver(abandoned.isEmpty() ? 0 : Math.max(loop.nowMicros(), deadlines.lapseAt()) - loop.nowMicros());
         BraidException doubt = new BraidException(

@@ -72,11 +72,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
+     * @param lastRecovery a checksum of the shard's last restore or forced recovery, or 0
      */
     @Tag(13)
-    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough) implements Message {
+    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough, int lastRecovery)
+            implements Message {
         public SessionOpened(long since, int recoveries) {
-            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE);
+            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE, 0);
         }
     }
 

@@ -154,8 +154,27 @@ class LostHistoryTest extends Story {
         assertThat(values()).containsExactly("kept", "new");
     }
 
+    @Test
+    void aWriteToALostTableDoesNotHideALossInAKeptOne() {
+        List<SimDisk.Image> backup = backUp();
+        world.await(cluster.operator.admin().createTable("newer", 20));
+        for (int i = 0; i < 20; i++) {
+            world.await(client.writer().put("newer", "key" + i, "lost"));
+        }
+        put(client, "lost");
+        restore(backup, Duration.ZERO);
+        for (int i = 0; i < 20; i++) {
+            var unused = client.writer().put("newer", "key" + i, "refused");
+        }
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(client.writer().flush()));
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+        put(client, "new");
+        assertThat(values()).containsExactly("new");
+    }
+
     @ExpectedToFail
-    void aWriterWhoseLastWriteWasRefusedIsToldOfALaterLoss() {
+    void aWriterThatWasJustToldOfALossIsToldOfTheNext() {
         List<SimDisk.Image> older = backUp();
         put(client, "lost second");
         List<SimDisk.Image> newer = backUp();
