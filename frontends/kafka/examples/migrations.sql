@@ -27,19 +27,29 @@ begin
     end loop;
 end $$;
 
-create function braid.shapes() returns jsonb language sql security definer set search_path = pg_catalog as $$
+-- The types of a table's columns, and those of which their arrays, domains, composites and ranges are made.
+create function braid.types_of(oid) returns oid[] language sql stable as $$
+    with recursive types(id) as (
+        select atttypid from pg_attribute where attrelid = $1 and attnum > 0
+        union select part from types join pg_type on oid = id, lateral (
+            select greatest(typelem, typbasetype)
+            union all select atttypid from pg_attribute where attrelid = typrelid and attnum > 0
+            union all select rngsubtype from pg_range where id in (rngtypid, rngmultitypid)) parts(part))
+    select array(table types)
+$$;
+
+create function braid.shapes() returns jsonb language sql security definer set search_path = pg_catalog set jit = off as $$
     select coalesce(jsonb_object_agg(nspname || '.' || relname, jsonb_build_object(
         'table', t.oid,
         'full', relreplident = 'f',
         'columns', array(select (attnum, attname, atttypid, case when atttypid <> 'varchar'::regtype then atttypmod end)::text
                          from pg_attribute
                          where attrelid = t.oid and attnum > 0 and not attisdropped order by attnum),
-        'labels', (with recursive types(id) as (
-                       select atttypid from pg_attribute where attrelid = t.oid and attnum > 0
-                       union select greatest(typelem, typbasetype) from pg_type join types on oid = id)
-                   select coalesce(jsonb_object_agg(oid, enumlabel), '{}') from pg_enum join types on enumtypid = id),
+        'fields', array(select (attrelid, attnum)::text from pg_type p join pg_attribute on attrelid = typrelid
+                        where p.oid = any (types) and attnum > 0 and not attisdropped order by 1),
+        'labels', (select coalesce(jsonb_object_agg(oid, enumlabel), '{}') from pg_enum where enumtypid = any (types)),
         'key', (select conkey from pg_constraint where conrelid = t.oid and contype = 'p'))), '{}')
-    from pg_class t join pg_namespace n on n.oid = relnamespace
+    from pg_class t join pg_namespace n on n.oid = relnamespace, braid.types_of(t.oid) types
     where relkind = 'r' and relpersistence <> 't' and nspname not in ('pg_catalog', 'information_schema')
 $$;
 
@@ -63,10 +73,10 @@ begin
 end $$;
 
 create event trigger braid_before on ddl_command_start
-    when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP OWNED')
+    when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP EXTENSION', 'DROP OWNED')
     execute function braid.announce();
 create event trigger braid_after on ddl_command_end
-    when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP OWNED')
+    when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP EXTENSION', 'DROP OWNED')
     execute function braid.announce();
 create event trigger braid_rewrite on table_rewrite execute function braid.announce();
 create event trigger braid_create on ddl_command_end

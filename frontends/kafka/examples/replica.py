@@ -52,6 +52,7 @@ def apply(topic, key, event, headers):
     elif op == "d":
         db.execute("delete from rows where topic = ? and key = ?", (topic, key))
     else:
+        stop_at_nested_arrays(topic, key, event["after"])
         shape = json.dumps([sorted(json.loads(key)), sorted(event["after"])])
         if op == "r" and lsn != snapshot:  # A new snapshot brings all the rows that there are.
             db.execute("delete from rows where topic = ? and lsn != ?", (topic, lsn))
@@ -69,6 +70,14 @@ def apply(topic, key, event, headers):
         db.execute("replace into rows values (?, ?, ?, ?, ?)", (topic, key, lsn, json.dumps(event["after"]), event["ts_ms"]))
 
 
+def stop_at_nested_arrays(topic, key, row):
+    """Debezium sends each inner array as null, or as the name of a Java object."""
+    for column, value in row.items():
+        if isinstance(value, list) and value and all(each is None or re.fullmatch(r"\[+(\w|L[\w.$]+;)@[0-9a-f]+", str(each)) for each in value):
+            sys.exit(f"{topic} has an array of several dimensions, or of nulls alone, in the column {column} of {key.decode()}. "
+                     "Debezium sends those alike. Change the value, or make the column jsonb. Take a new snapshot.")
+
+
 def stop_at_two_rows(topic, key):
     sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key allows. Take a new snapshot.")
 
@@ -80,6 +89,8 @@ def stop_at_migration(prefix, logged, message):
            "braid.partitioned": "is partitioned, so its changes go to its partitions' topics. Copy those",
            "braid.unlogged": "is unlogged, so PostgreSQL does not send its changes. Give it SET LOGGED",
            "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. Set that",
+           "braid.type": "has a column that Debezium cannot follow: an array of interval, money, name, point, refcursor, varbit or xml, "
+                         "an int2vector, an oidvector, or a regclass or its like. Give it another type",
            "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
     topic = topic_of(prefix, base64.b64decode(logged["content"]).decode()) if logged["prefix"] in why else None
     if topic:

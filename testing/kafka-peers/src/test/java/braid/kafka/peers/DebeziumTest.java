@@ -207,13 +207,100 @@ class DebeziumTest extends Peers {
                 create domain trail as state[];
                 create table orders (id int primary key, state state, at timestamp(3), price numeric(10, 2), note varchar(10));
                 create table trails (id int primary key, trail trail)""");
-        postgres.query("select pg_create_logical_replication_slot('log', 'test_decoding')");
 
-        postgres.execute(change);
+        assertThat(tablesLoggedBy(change)).isEqualTo(tables);
+    }
 
-        assertThat(String.join(" ", postgres.query("""
-                        select split_part(data, 'content:', 2) from pg_logical_slot_get_changes('log', null, null)
-                        where data like 'message:%' order by 1"""))).isEqualTo(tables);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            alter type step add attribute note text          | public.steps
+            alter type step drop attribute at                | public.steps
+            alter type state rename value 'payed' to 'paid'  | public.spans public.steps
+            drop extension citext cascade                    | public.names
+            alter type step rename attribute at to day       | ""
+            alter type state add value 'sent'                | ""
+            """)
+    void aChangeWithinAColumnsTypeIsLoggedOnlyIfItChangesValues(String change, String tables) throws Exception {
+        postgres.execute("""
+                create type state as enum ('placed', 'payed'); create type step as (state state, at date);
+                create type span as range (subtype = state); create extension citext;
+                create table steps (id int primary key, steps step[]);
+                create table spans (id int primary key, spans span_multirange);
+                create table names (id int primary key, name citext)""");
+
+        assertThat(tablesLoggedBy(change)).isEqualTo(tables);
+    }
+
+    @Test
+    void copyKeepsTypesThatDebeziumDoesNotKnowAndNumbersThatAreNotFinite() throws Exception {
+        postgres.execute("""
+                create type address as (nr int, street text); create domain amount as int;
+                create table orders (id int primary key, place address, spans int4multirange, amounts amount[],
+                                     price numeric, most numeric, wait interval, who name, notes text[])""");
+        String insert = """
+                insert into orders values ((select count(*) + 1 from orders), (1, %1$s), '{[1,3)}', '{7}',
+                    'NaN', 'Infinity', '1 mon', 'me', array[%1$s, null])""".formatted(LARGE);
+        String sent = """
+                select json_build_object('id', id, 'place', translate(encode(place::text::bytea, 'base64'), chr(10), ''),
+                    'spans', encode('{[1,3)}', 'base64'), 'amounts', array[encode('7', 'base64')], 'price', 'NAN',
+                    'most', 'POSITIVE_INFINITY', 'wait', 'P0Y1M0DT0H0M0S', 'who', who, 'notes', notes)
+                from orders order by id""";
+        postgres.execute(insert);
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable("shop.notifications");
+        Program replica = startReplica();
+        awaitRows(replica, sent);
+
+        postgres.execute(insert);
+        postgres.execute("update orders set who = 'you' where id = 2; update orders set id = 3 where id = 1");
+
+        awaitRows(replica, sent);
+    }
+
+    @Test
+    void copyStopsAtArraysThatDebeziumLoses() throws Exception {
+        postgres.execute("""
+                create domain waits as interval[];
+                create table plain (id int primary key, v interval[]); insert into plain values (1, '{1 day}');
+                create table named (id int primary key, v waits); insert into named values (1, '{1 day}');
+                create table numbers (id int primary key, v int[]); insert into numbers values (1, '{{1,2},{3,4}}');
+                create table words (id int primary key, v text[]); insert into words values (1, '{{a},{b}}')""");
+        startConnect(NEVER);
+        awaitTable("shop.notifications");
+
+        for (String name : List.of("plain", "named")) {
+            assertThat(errorOfCopying(name)).contains("an array of interval");
+        }
+        for (String name : List.of("numbers", "words")) {
+            assertThat(errorOfCopying(name)).contains("several dimensions", "the column v");
+        }
+    }
+
+    @Test
+    void connectorStopsAtAValueThatItCannotConvert() throws Exception {
+        postgres.execute("create table orders (id int primary key, prices numeric[]); insert into orders values (1)");
+        startCopying();
+
+        postgres.execute("insert into orders values (2, '{1,NaN}')");
+
+        await("the connector's error", () -> connect.output().contains("Task is being killed"));
+        assertThat(connect.output()).contains("public.orders.prices");
+    }
+
+    /** A known issue: this asserts its symptom. Once it fails, remove it and its lines in the README and the manual. */
+    @Test
+    void copyLosesAnArraysBoundsAndATimesOffset() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, counts int[], at timetz);
+                insert into orders values (1, '{7,8}', '10:00+00'), (2, '[0:1]={7,8}', '12:00+02')""");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable("shop.notifications");
+
+        awaitRows(
+                startReplica(),
+                "select json_build_object('id', id, 'counts', array[7, 8], 'at', '10:00:00Z') from orders order by id");
     }
 
     @Test
@@ -453,6 +540,21 @@ class DebeziumTest extends Peers {
 
         await("the copy's error", () -> !replica.process().isAlive());
         assertThat(replica.output()).contains("other columns or values");
+    }
+
+    private String tablesLoggedBy(String change) throws Exception {
+        postgres.query("select pg_create_logical_replication_slot('log', 'test_decoding')");
+        postgres.execute(change);
+        return String.join(" ", postgres.query("""
+                select split_part(data, 'content:', 2) from pg_logical_slot_get_changes('log', null, null)
+                where data like 'message:%' order by 1"""));
+    }
+
+    private String errorOfCopying(String table) throws Exception {
+        awaitTable("shop.public." + table);
+        Program replica = startReplicaIn(table + ".db", "shop.public." + table);
+        await("the copy's error", () -> !replica.process().isAlive());
+        return replica.output();
     }
 
     private void moveGroup(String group, String topic, String edge) {
