@@ -9,7 +9,7 @@ The library's workers keep their subscriptions, and one's refusal ends them all.
 
 **Fix.** A final refusal fails a page of several streams. A page with changes is sent only once each stream has answered, or 1 s after they were opened.
 
-**Cost.** A full page waits for its slowest stream to open. While a stream is down, each page takes 1 s, so a worker needs a larger `limit` to keep up.
+**Cost.** A full page waits for its slowest stream to open. While a stream is down, [the first pages](down-shard-starved-a-worker.md) take 1 s.
 
 **Left.** A refusal that takes over 1 s comes only with a later page, if it is quicker then. `KnownIssuesTest` shows it.
 

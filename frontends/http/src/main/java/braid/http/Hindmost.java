@@ -3,6 +3,8 @@ package braid.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.host.Loop;
@@ -13,6 +15,7 @@ import braid.model.HandOff;
 import braid.model.Stamps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Chooses the streams of a page for a worker that is behind. One batch of history can fill a page, so a stream that is ahead is left out while
@@ -26,6 +29,7 @@ final class Hindmost {
     private static final long PATIENCE_MICROS = 1_000_000;
 
     private static final long OBSTACLE_CHECK_MICROS = 20_000;
+    private static final long ASK_AGAIN_MICROS = 250_000;
 
     private final Site site;
     private final Exchange exchange;
@@ -50,16 +54,15 @@ final class Hindmost {
 
     /** The streams with checkpoints up to that time have nothing to give. */
     private CompletableFuture<List<Cursor>> chooseAfter(long idleMillis) {
-        List<Cursor> untried =
-                checkpoints.stream().filter(at -> millis(at) > idleMillis).toList();
-        long limit = untried.stream().mapToLong(Hindmost::millis).min().orElseThrow() + TOGETHER_MILLIS;
+        List<Cursor> untried = checkpoints.stream()
+                .filter(at -> millis(at) > idleMillis && !site.unheard.has(at) && !site.unlocated.has(at))
+                .toList();
+        long limit = untried.stream().mapToLong(Hindmost::millis).min().orElse(0) + TOGETHER_MILLIS;
         List<Cursor> last = untried.stream().filter(at -> millis(at) <= limit).toList();
         if (last.size() == untried.size() || site.loop.nowMicros() >= deadline) {
             return completedFuture(checkpoints);
         }
-        return exchange.client()
-                .openReader(query.readOptions(Start.after(last), site).untilNow())
-                .thenCompose(this::hasAnything)
+        return probe(last)
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof BraidException refusal
                         ? completedFuture(!refusal.isRetryable()) // The page is to meet a final refusal.
                         : CompletableFuture.failedFuture(failure))
@@ -68,6 +71,45 @@ final class Hindmost {
                                 .filter(at -> millis(at) <= limit)
                                 .toList())
                         : chooseAfter(limit));
+    }
+
+    /** A reader until now does not open while one of its shards has no leader. */
+    private CompletableFuture<Boolean> probe(List<Cursor> streams) {
+        BraidClient client = exchange.client();
+        ReadOptions options = query.readOptions(Start.after(streams), site).untilNow();
+        CompletableFuture<Reader> opening = client.openReader(options);
+        CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+        Loop.Timer timer = site.loop.schedule(Math.max(0, deadline - site.loop.nowMicros()), () -> {
+            keepAsking(site.loop, opening, () -> client.openReader(options), site.unlocated.begin(streams));
+            inTime.complete(false);
+        });
+        var unused = opening.whenComplete((reader, failure) -> {
+            timer.cancel();
+            inTime.complete(true);
+        });
+        return inTime.thenCompose(opened -> opened ? opening.thenCompose(this::hasAnything) : completedFuture(false));
+    }
+
+    /** Ends a silence once a reader opens, or is refused for good. */
+    private static void keepAsking(
+            Loop loop,
+            CompletableFuture<Reader> opening,
+            Supplier<CompletableFuture<Reader>> open,
+            CompletableFuture<Void> silence) {
+        Futures.whenDone(
+                loop,
+                opening,
+                reader -> {
+                    reader.close();
+                    silence.complete(null);
+                },
+                refusal -> {
+                    if (refusal.isRetryable() && !silence.isDone()) {
+                        loop.schedule(ASK_AGAIN_MICROS, () -> keepAsking(loop, open.get(), open, silence));
+                    } else {
+                        silence.complete(null);
+                    }
+                });
     }
 
     private CompletableFuture<Boolean> hasAnything(Reader reader) {

@@ -63,12 +63,18 @@ final class Readout {
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, Place> places = new TreeMap<>();
     private final Set<Integer> unheard = new HashSet<>();
+
+    /** The streams that began at a hand-off, which says nothing of what follows it. */
+    private final Set<Integer> beganAtHandOff = new HashSet<>();
+
     private final long openedAt;
     private StreamFinder streams = StreamFinder.OF_BATCHES;
     private @Nullable PageEnd pageEnd;
 
     /** The page takes no more, and only waits to hear whether a stream is refused. */
     private boolean ending;
+
+    private boolean readerOutlivesPage;
 
     /** The batch that is next, and how far it is in the answer. */
     private @Nullable Batch batch;
@@ -91,7 +97,11 @@ final class Readout {
         unheard.addAll(places.keySet());
         this.openedAt = loop.nowMicros();
         exchange.onEnd(held::close);
-        exchange.onEnd(reader::close);
+        exchange.onEnd(() -> {
+            if (!readerOutlivesPage) {
+                reader.close();
+            }
+        });
     }
 
     void start() {
@@ -103,13 +113,20 @@ final class Readout {
         if (ending || exchange.hasEnded()) {
             return;
         }
-        if (unheard.isEmpty() || answer.changes() == 0) {
+        if (finished || answer.changes() == 0 || awaited().isEmpty()) {
             send(finished);
             return;
         }
         ending = true;
         batch = null;
-        places.keySet().stream().filter(stream -> !unheard.contains(stream)).forEach(reader::remove);
+        reader.start().stream().filter(site.unheard::has).forEach(silent -> unheard.remove(silent.stream()));
+        places.forEach((stream, place) -> {
+            if (!unheard.contains(stream)) {
+                reader.remove(stream);
+            } else if (place.handOff() != null) {
+                reader.pass(stream); // What follows is only looked at.
+            }
+        });
         exchange.after(Math.max(0, openedAt + EVERY_WORD_MICROS - loop.nowMicros()), this::hearTheRest);
         hearTheRest();
     }
@@ -120,15 +137,52 @@ final class Readout {
             return;
         }
         for (Batch first = reader.poll(); first != null; first = reader.poll()) {
-            var unused = first.handOff(); // A later page meets it again.
-            unheard.remove(first.stream());
-            reader.remove(first.stream());
+            hear(first);
+            if (!unheard.contains(first.stream())) {
+                reader.remove(first.stream());
+            } else if (first.handOff() != null) {
+                reader.pass(first.stream()); // A later page meets it again.
+            }
         }
-        if (unheard.isEmpty() || loop.nowMicros() - openedAt >= EVERY_WORD_MICROS) {
+        if (unheard.isEmpty()) {
+            send(false);
+        } else if (loop.nowMicros() - openedAt >= EVERY_WORD_MICROS) {
+            readerOutlivesPage = true;
+            listenOn(reader, site.unheard.begin(awaited()));
             send(false);
         } else {
             held.set(answer.unsentBytes());
         }
+    }
+
+    private void hear(Batch word) {
+        if (word.handOff() != null && !isArrival(reader, word.cursor())) {
+            beganAtHandOff.add(word.stream());
+        } else if (!beganAtHandOff.contains(word.stream())
+                || word.after().isBefore(word.page().to())) {
+            unheard.remove(word.stream());
+        }
+    }
+
+    /** Returns where the streams began that have not answered, and are not known to be silent. */
+    private List<Cursor> awaited() {
+        return reader.start().stream()
+                .filter(at -> unheard.contains(at.stream()) && !site.unheard.has(at))
+                .toList();
+    }
+
+    /** Ends a silence at the reader's first batch or refusal, and the reader with the silence. */
+    private static void listenOn(Reader reader, CompletableFuture<Void> silence) {
+        reader.onReady(() -> {
+            try {
+                if (reader.poll() != null) {
+                    silence.complete(null);
+                }
+            } catch (BraidException refusal) {
+                silence.complete(null); // The next page waits, and meets it.
+            }
+        });
+        var unused = silence.thenRun(reader::close);
     }
 
     private void send(boolean finished) throws IOException {
@@ -211,7 +265,7 @@ final class Readout {
 
     /** Returns whether the answer has come any further. */
     private boolean take(Batch from) throws IOException {
-        unheard.remove(from.stream());
+        hear(from);
         if (pageEnd != null) {
             pageEnd.onHeardOf(from.stream());
         }

@@ -29,10 +29,18 @@ final class Site {
 
     final Backlogs backlogs = new Backlogs();
 
+    /** Streams that have given no first batch. */
+    final Silences unheard;
+
+    /** Streams whose present end could not be found. */
+    final Silences unlocated;
+
     Site(FrontendContext context) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
+        this.unheard = new Silences(context);
+        this.unlocated = new Silences(context);
         this.origins = new OriginGuard(context);
         this.excerpts = new Excerpts(context);
         this.reception = new Reception(this);

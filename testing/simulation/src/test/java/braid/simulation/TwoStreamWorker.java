@@ -23,8 +23,8 @@ final class TwoStreamWorker {
         this.story = story;
     }
 
-    /** Asks for a page once the stream of shard 1 has expired, and the other has a change. */
-    JsonNode readBesideAnExpiry(int limit, int delayMillis) {
+    /** Returns the request for a page, once the stream of shard 1 has expired. */
+    String joinBeforeAnExpiry() {
         story.start(new Plan(6, 2, Story.keeping(Duration.ofSeconds(10)), Story.SMALL), 20, 2);
         String read = join("1h");
         Write doomed = story.save(story.keyIn(1));
@@ -34,6 +34,12 @@ final class TwoStreamWorker {
                                 .failure()
                         != null);
         story.pass(1);
+        return read;
+    }
+
+    /** Asks for a page once the stream of shard 1 has expired, and the other has a change. */
+    JsonNode readBesideAnExpiry(int limit, int delayMillis) {
+        String read = joinBeforeAnExpiry();
         story.save(story.keyIn(0));
         story.cluster.replicasOf(1).forEach(node -> story.network.delay(node.name(), Duration.ofMillis(delayMillis)));
 
