@@ -82,12 +82,26 @@ final class Relocation {
         world.runFor(CUT_MICROS);
         network.heal();
         moved.resolveTo(moved.host, peer);
-        cluster.await("the old process to stop", () -> !old.isUp(), cluster::toString);
+        cluster.await(
+                "the old process to stop",
+                () -> !old.isUp() || (bothMayStop && wasNeverReplaced(moved, oldProcess)),
+                cluster::toString);
+        if (old.isUp()) {
+            old.kill();
+        }
         if (bothMayStop) {
             log.accept(moved.name() + " starts again");
             moved.mayBeRefused(false);
             moved.restart();
         }
+    }
+
+    /** Returns whether the new process was refused before any node had admitted it, so that the old one is the only one. */
+    private boolean wasNeverReplaced(SimNode moved, long oldProcess) {
+        return !moved.isRunning()
+                && cluster.nodes.stream()
+                        .filter(SimNode::isRunning)
+                        .noneMatch(node -> node.node().shards().replicas().isReplaced(moved.id(), oldProcess));
     }
 
     private boolean shareAShard(SimNode one, SimNode other) {
