@@ -11,7 +11,4 @@ without rows once their topic had been made by hand. A partition can be copied.
 
 **Cost.** The heartbeat's query takes about 7 ms with 1,000 tables.
 
-**Limit.** By the code: a relation is logged once for each start of Connect. A copy that begins after retention has removed that message, on a topic made by hand that has never had a record,
-stays empty until the next start. The manual tells users to make topics only for ordinary tables.
-
 **Test.** `DebeziumTest`: `copyRefusesATableWhoseTopicWouldNotHaveJustItsChanges`, `copyRefusesLaterViewsAndForeignTablesWhoseTopicsWereMadeByHand` and `copyFollowsAPartition`.

@@ -387,6 +387,22 @@ class DebeziumTest extends Peers {
     }
 
     @Test
+    void copyRefusesATableAlsoOnceRetentionHasRemovedTheFirstWordOfIt() throws Exception {
+        postgres.execute("create unlogged table orders (id int primary key)");
+        braid.await(braid.admin().createTable(ORDERS, 1));
+        startConnect(NEVER);
+        awaitTable("shop.notifications");
+        assertThat(errorOfCopying("orders")).contains("is unlogged");
+        expireEverything();
+        postgres.execute("insert into orders values (1)");
+
+        Program late = startReplica();
+
+        await("the late copy's error", () -> !late.process().isAlive());
+        assertThat(late.output()).contains("is unlogged");
+    }
+
+    @Test
     void copyFollowsAPartition() throws Exception {
         postgres.execute("""
                 create table sales (id int primary key, state text) partition by range (id);
