@@ -11,6 +11,6 @@ The same node then served 200 such readers, and 600, for 50 s each.
 
 **Cost.** Beyond that limit, what a closed flow had fetched is read again.
 
-**Left.** A flow counts only once a page of it waits. What is fetched before the first page is not bounded for the node. The readers above opened one after another.
+**Left.** A flow counts only once a page of it waits. What was fetched before the first page was not bounded for the node, and [ended nodes too](mergers-credit-has-no-sum.md). The readers above opened one after another.
 
-**Test.** `SlowReadersTest`: a node with a heap of 64 MiB held up to 240 MB before, and 35 MB now. Its first draft allowed half the heap, forgot the rings' own 16 MiB, and failed with the fix too.
+**Test.** `SlowReadersTest`: sampled every 0.3 s, a node with a heap of 64 MiB held up to 240 MB before, and 35 MB after. Those samples missed the peaks: a review that sampled every millisecond saw 167 MiB in mergers with this fix. The test's first draft allowed half the heap, forgot the rings' own 16 MiB, and failed with the fix too.

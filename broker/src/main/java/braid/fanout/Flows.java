@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  * goes on a flow that covers its position. One that has fallen behind gets a new flow, or waits for its turn or for its
  * {@link SharedRead}.
  *
- * <p>Memory stays bounded however many readers stall: the rings have a budget, and so has what waits for slow readers,
- * a flow that nobody takes from is closed,
- * and those that trail another of their topic, or wait for a reader to come back, are limited in number.
+ * <p>The rings have a budget, and so has what waits for slow readers. A flow that nobody takes from is closed, and
+ * those that trail another of their topic, or wait for a reader to come back, are limited in number.
  */
 final class Flows {
     private static final int MAX_TRAILING = 48;

@@ -38,6 +38,11 @@ public final class Merger implements PageSource {
     private static final int SUBSCRIPTION_BYTES_IN_ALL = 1 << 20;
     private static final int MIN_SUBSCRIPTION_BYTES = 64 << 10;
 
+    /** The same two while the node has no room to {@link ReadAhead read ahead}. */
+    private static final int LEAN_BYTES_IN_ALL = 64 << 10;
+
+    private static final int MIN_LEAN_BYTES = 1 << 10;
+
     /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
     private static final int LARGE_PAGE_DIVISOR = 8;
 
@@ -60,6 +65,7 @@ public final class Merger implements PageSource {
     private final ArrayDeque<Piece> ready = new ArrayDeque<>(1);
 
     private final LargeEntries.Account largeEntries;
+    private final ReadAhead.Claim readAhead;
 
     private Feed feed;
     private @Nullable HandOff handOff;
@@ -89,6 +95,7 @@ public final class Merger implements PageSource {
         this.lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
         this.sink = sink;
         this.largeEntries = mergers.largeEntries.newAccount(this::advanceSoon);
+        this.readAhead = mergers.readAhead.newClaim();
     }
 
     @Override
@@ -132,6 +139,11 @@ public final class Merger implements PageSource {
                 + subscriptions.stream().mapToLong(ShardSubscription::held).sum();
     }
 
+    /** Returns how much more it holds than it could with lean windows. */
+    long surplusBytes() {
+        return Math.max(0, Math.min(readAhead.bytes(), heldBytes()) - LEAN_BYTES_IN_ALL);
+    }
+
     /** Takes up the outcome of a proposal, and returns whether there was one. */
     boolean onCatalogChanged() {
         Feed now = context.catalog().feed(feed.id());
@@ -164,8 +176,27 @@ public final class Merger implements PageSource {
                 context.loop(), context.catalog().refresh(), fresh -> failUnlessMoved.accept(reason), failUnlessMoved);
     }
 
+    void onNews(News news) {
+        boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
+        if (busy && !readAhead.isGranted() && claimFullWindows(subscriptions.size())) {
+            subscriptions.forEach(subscription -> subscription.widenTo(fullWindow(subscriptions.size())));
+        }
+        int weight = news.weight();
+        readAhead.onReceived(weight);
+        mergers.onReceived(weight);
+        advanceSoon();
+    }
+
+    void onHeartbeat() {
+        if (subscriptions.stream().allMatch(ShardSubscription::hasAnswered)) {
+            readAhead.shrinkTo(heldBytes());
+        }
+        // Progress that was not worth a page when it came must not wait for news that may never come.
+        advanceSoon();
+    }
+
     /** Advances at the end of this turn of the loop, so that what arrives together makes one page. */
-    void advanceSoon() {
+    private void advanceSoon() {
         if (!scheduled) {
             scheduled = true;
             context.loop().execute(() -> {
@@ -205,7 +236,8 @@ public final class Merger implements PageSource {
         SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
         long earliestAt = lineage.at(position).earliestAt();
-        int window = Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / partitions.size());
+        int shards = partitions.size();
+        int window = claimFullWindows(shards) ? fullWindow(shards) : leanWindow(shards);
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
@@ -230,6 +262,19 @@ public final class Merger implements PageSource {
             subscription.await(awaited);
             subscription.open();
         });
+    }
+
+    /** A window can fill again while its last contents are {@link #ready}, so it counts twice. */
+    private boolean claimFullWindows(int shards) {
+        return readAhead.tryFor(2L * shards * fullWindow(shards));
+    }
+
+    private static int fullWindow(int shards) {
+        return Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / shards);
+    }
+
+    private static int leanWindow(int shards) {
+        return Math.max(MIN_LEAN_BYTES, LEAN_BYTES_IN_ALL / shards);
     }
 
     private void advance() {
@@ -421,7 +466,7 @@ public final class Merger implements PageSource {
         stretches++;
     }
 
-    private void fail(BraidException reason) {
+    void fail(BraidException reason) {
         if (!closed) {
             close();
             sink.onFailed(reason);

@@ -1,6 +1,8 @@
 package braid.merge;
 
 import braid.catalog.HandOffIndexes;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
@@ -14,12 +16,18 @@ import java.util.Set;
 
 /** The mergers that run on this node. */
 public final class Mergers {
+    private static final int CLAIMED_PART_OF_HEAP = 6;
+    private static final int HELD_PART_OF_HEAP = 5;
+    private static final int UNCHECKED_PART_OF_HEAP = 64;
+
     final NodeContext context;
     final Openings openings;
     final HandOffIndexes handOffs;
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
+    final ReadAhead readAhead;
     private final Set<Merger> running = new LinkedHashSet<>();
+    private long uncheckedBytes;
     private long pages;
     private long changes;
 
@@ -29,14 +37,14 @@ public final class Mergers {
         this.openings = new Openings(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
         this.largeEntries = new LargeEntries(context.host().heapBytes() / 16);
+        this.readAhead = new ReadAhead(context.host().heapBytes() / CLAIMED_PART_OF_HEAP);
         context.dispatcher()
                 .on(
                         News.class,
                         (link, news) -> incomingSubscriptions.with(
                                 link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
-        // Progress that was not worth a page when it came must not wait for news that may never come.
-        context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::advanceSoon));
+        context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::onHeartbeat));
         context.counters().add("mergers", running::size);
         context.counters()
                 .add(
@@ -60,6 +68,30 @@ public final class Mergers {
 
     void remove(Merger merger) {
         running.remove(merger);
+    }
+
+    void onReceived(int bytes) {
+        uncheckedBytes += bytes;
+        if (uncheckedBytes > context.host().heapBytes() / UNCHECKED_PART_OF_HEAP) {
+            uncheckedBytes = 0;
+            context.loop().execute(this::shed);
+        }
+    }
+
+    /** Quiet mergers may all use their credit at once. The readers of those that are ended come back to lean ones. */
+    private void shed() {
+        long room = context.host().heapBytes() / HELD_PART_OF_HEAP;
+        if (readAhead.claimed() <= room) {
+            return;
+        }
+        for (Merger merger : List.copyOf(running)) {
+            long surplus = merger.surplusBytes();
+            if (room > 0) {
+                room -= surplus;
+            } else if (surplus > 0) {
+                merger.fail(new BraidException(ErrorCode.UNAVAILABLE, "The stream's node is short of memory."));
+            }
+        }
     }
 
     void onPage(Page page) {

@@ -122,7 +122,7 @@ final class ShardSubscription extends IncomingSubscription {
             position = Position.endOf(news.through());
         }
         heldBack = allowed > through() ? 0 : news.heldBack();
-        merger.advanceSoon();
+        merger.onNews(news);
     }
 
     @Override

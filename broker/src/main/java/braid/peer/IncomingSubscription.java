@@ -22,7 +22,7 @@ public abstract class IncomingSubscription {
 
     private final IncomingSubscriptions incomingSubscriptions;
     private final int shard;
-    private final int window;
+    private int window;
     private Loop.@Nullable Timer retry;
     private Loop.@Nullable Timer giveUp;
     private @Nullable Link link;
@@ -79,6 +79,12 @@ public abstract class IncomingSubscription {
             send(new Credit(id, owed));
             owed = 0;
         }
+    }
+
+    /** Lets it hold more from now on. */
+    public final void widenTo(int bytes) {
+        send(new Credit(id, bytes - window));
+        window = bytes;
     }
 
     /** Returns the weight of what has arrived and is not released. */

@@ -49,6 +49,8 @@ final class MergerSubscription extends OutgoingSubscription {
     private boolean answered;
     /** The stamp of the last entry that was held back. */
     private long heldBackAt = Stamps.NONE;
+    /** A merger that is short of memory gives little credit, and no overdraft may be larger than that. */
+    private long mostCredit = 1;
 
     MergerSubscription(Shard shard, Loop loop, HistoryPace pace, Link link, OpenWatch request) {
         super(link, request.id(), request.credit());
@@ -127,7 +129,8 @@ final class MergerSubscription extends OutgoingSubscription {
     private void read(long limit) {
         reading = true;
         ready = limit < shard.closedStamp();
-        int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
+        mostCredit = Math.max(mostCredit, credit());
+        int maxBytes = (int) Math.max(Math.min(MIN_READ_BYTES, mostCredit), Math.min(MAX_READ_BYTES, credit()));
         long start = Math.max(nothingThrough, shard.marks().startAt(request.earliestAt()));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
         CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
@@ -175,7 +178,7 @@ final class MergerSubscription extends OutgoingSubscription {
     /** Returns the pieces of the slice's last stamp if they must wait. The earlier ones are within the credit. */
     private List<Piece> largeEntryOf(Slice slice) {
         List<Piece> last = slice.lastEntry();
-        boolean fits = News.weightOf(last) <= Math.max(SMALL_ENTRY_BYTES, credit());
+        boolean fits = News.weightOf(last) <= Math.max(Math.min(SMALL_ENTRY_BYTES, mostCredit), credit());
         return fits || last.get(0).stamp() <= allowed() ? List.of() : last;
     }
 

@@ -15,18 +15,77 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Many readers that are behind, each on a feed of its own, and take pages too often to count as stalled. */
+/** Many readers, each on a feed of its own, that take pages too often to count as stalled, or wait for a shard. */
 class SlowReadersTest extends Story {
     private static final long HEAP = 64 << 20;
     private static final long RINGS = 16 << 20;
-    private static final int TEAMS = 80;
+
+    private final Map<Reader, List<String>> read = new LinkedHashMap<>();
+    private final List<Write> writes = new ArrayList<>();
+    private long mostHeld;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void whatIsFetchedAheadKeepsWithinTheHeapAndEachGetsEverything(int nodes) {
+    void readersThatStartBehindKeepWithinTheHeapAndEachGetsEverything(int nodes) {
+        startWithSmallHeaps(nodes);
+        writeHistory(200, 20_000);
+        openReaders(80);
+
+        readEverythingSlowly();
+
+        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
+    }
+
+    @Test
+    void aBurstOnQuietFeedsKeepsWithinTheHeapThoughAShardHasJustStalled() {
+        startWithSmallHeaps(6);
+        openReaders(300);
+        String key = keyIn(0);
+        for (int i = 0; i < 60; i++) { // A trickle earns each merger its full credit.
+            writes.add(save(key));
+            pass(1);
+            poll();
+        }
+        List<SimNode> stalled = List.of(leaderOf(1), followerOf(1));
+
+        stalled.forEach(node -> node.host.pause());
+        for (int i = 0; i < 12; i++) {
+            writes.add(writer.write(orders, key, world.noise(100_000)));
+            watchUntil(writer::isDone);
+        }
+        stalled.forEach(node -> node.host.resume());
+
+        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
+        readEverythingSlowly();
+    }
+
+    @ExpectedToFail
+    void readersOfOverAThousandFeedsKeepWithinTheHeap() {
+        startWithSmallHeaps(1);
+        writeHistory(20, 30_000);
+        openReaders(1_500);
+
+        for (int round = 0; round < 5; round++) {
+            poll();
+            watchFor(300);
+        }
+
+        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isLessThan(HEAP);
+    }
+
+    private void writeHistory(int changes, int bytes) {
+        for (int i = 0; i < changes; i++) {
+            writes.add(writer.write(orders, "key" + i, world.noise(bytes)));
+            world.runUntil(writer::isDone);
+        }
+    }
+
+    private void startWithSmallHeaps(int nodes) {
         start(new Plan(nodes, 2, Policy.DEFAULT, tuning(1 << 20, 4, 64 << 10, RINGS)), 20, 1);
         for (SimNode node : cluster.nodes) {
             node.host.kill();
@@ -34,41 +93,59 @@ class SlowReadersTest extends Story {
             node.restart();
         }
         awaitHealth();
-        List<Write> writes = new ArrayList<>();
-        for (int i = 0; i < 200; i++) {
-            writes.add(writer.write(orders, "key" + i, world.noise(20_000)));
-            world.runUntil(writer::isDone);
+    }
+
+    private void openReaders(int teams) {
+        for (int team = 0; team < teams; team++) {
+            cluster.createFeed("team" + team, List.of("orders"), List.of(), 1);
         }
+        BraidClient client = cluster.client(cluster.newHost("teams"));
+        for (int team = 0; team < teams; team++) {
+            ReadOptions options =
+                    ReadOptions.feed("team" + team).from(Start.earliest()).bufferBytes(64 << 10);
+            var opening = client.openReader(options);
+            watchUntil(opening::isDone);
+            read.put(world.await(opening), new ArrayList<>());
+        }
+    }
+
+    private void readEverythingSlowly() {
         List<String> keys = writes.stream()
                 .sorted(Comparator.comparing(Write::position))
                 .map(write -> write.key().text())
                 .toList();
-        for (int team = 0; team < TEAMS; team++) {
-            cluster.createFeed("team" + team, List.of("orders"), List.of(), 1);
+        for (int round = 0;
+                round < 2 * keys.size() && read.values().stream().anyMatch(got -> got.size() < keys.size());
+                round++) {
+            poll();
+            watchFor(300);
         }
-        BraidClient client = cluster.client(cluster.newHost("teams"));
-        Map<Reader, List<String>> read = new LinkedHashMap<>();
-        for (int team = 0; team < TEAMS; team++) {
-            ReadOptions options =
-                    ReadOptions.feed("team" + team).from(Start.earliest()).bufferBytes(64 << 10);
-            read.put(world.await(client.openReader(options)), new ArrayList<>());
-        }
+        assertThat(read.values()).allSatisfy(got -> assertThat(got).isEqualTo(keys));
+    }
 
-        long most = 0;
-        for (int round = 0; round < 2 * keys.size(); round++) {
-            read.forEach((reader, got) -> {
-                Batch batch = reader.poll();
-                if (batch != null) {
-                    batch.forEach(change -> got.add(change.keyText()));
-                }
-            });
-            world.runFor(300_000);
+    private void poll() {
+        read.forEach((reader, got) -> {
+            Batch batch = reader.poll();
+            if (batch != null) {
+                batch.forEach(change -> got.add(change.keyText()));
+            }
+        });
+    }
+
+    private void watchUntil(BooleanSupplier condition) {
+        for (int millis = 0; !condition.getAsBoolean(); millis++) {
+            assertThat(millis).isLessThan(60_000);
+            watchFor(1);
+        }
+    }
+
+    /** Peaks last only a few milliseconds. */
+    private void watchFor(int millis) {
+        for (int i = 0; i < millis; i++) {
+            world.runFor(1_000);
             for (SimNode node : cluster.nodes) {
-                most = Math.max(most, node.counter("merger_bytes") + node.counter("ring_bytes"));
+                mostHeld = Math.max(mostHeld, node.counter("merger_bytes") + node.counter("ring_bytes"));
             }
         }
-
-        assertThat(read.values()).allSatisfy(got -> assertThat(got).isEqualTo(keys));
-        assertThat(most).isBetween(1L << 20, RINGS + HEAP / 2);
     }
 }
