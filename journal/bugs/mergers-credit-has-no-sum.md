@@ -12,6 +12,7 @@ has had, so larger entries take turns. Quiet mergers keep credit that is not cou
 Neither of the tester's cases ends a node now.
 
 **Cost.** A lean merger reads in smaller steps, and an entry larger than its credit takes one more round trip. A node with 1 GB starts about 85 mergers a second with full credit. No format changed.
+Tidewell's 60 teams at a fifth of the rate, with three nodes of 1 GB and their clients on four cores, had a p99 wait of 84, 66 and 45 ms, against 45, 53 and 41 ms on a recent build without the fix. Those runs are too noisy to rule out a cost.
 
 **Open.** Lean credit has no sum. 1,500 slow readers of a feed each held 206 MiB in the simulation, about 140 KiB each, while a node admits a subscription for each 32 KiB of heap.
 Smaller credit would slow every node with thousands of streams, and there was no time to measure that.
