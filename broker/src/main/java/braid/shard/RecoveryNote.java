@@ -22,9 +22,19 @@ public record RecoveryNote(long term, List<Forced> records) {
 
     public static RecoveryNote in(Registers registers) {
         Registers.Register register = registers.get(KEY);
-        return register == null || register.value() == null
-                ? NONE
-                : Records.decode(RecoveryNote.class, register.value());
+        return register == null ? NONE : decode(register);
+    }
+
+    /** Returns whether a replica has a note of a recovery, also in an entry that is not yet applied. */
+    public static boolean isLoggedIn(Shard shard, Catalog.Recovery recovery) {
+        return shard.loggedRegisters(KEY).stream()
+                .filter(register -> register.key().equals(KEY))
+                .flatMap(register -> decode(register).records().stream())
+                .anyMatch(record -> record.recovery().equals(recovery));
+    }
+
+    private static RecoveryNote decode(Registers.Register register) {
+        return register.value() == null ? NONE : Records.decode(RecoveryNote.class, register.value());
     }
 
     /** Returns a number that changes with the note. */

@@ -24,7 +24,8 @@ public final class Control {
         Spreader spreader = new Spreader(context, catalog, editor);
         Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
         founders = new Founders(context, shards.replicas(), catalog, greeter);
-        Joiner joiner = new Joiner(context, catalog, spreader, founders);
+        LostReplicas lost = new LostReplicas(context.self(), shards, catalog);
+        Joiner joiner = new Joiner(context, catalog, spreader, founders, lost);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
         spreader.start();
@@ -35,7 +36,7 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
+        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader, lost);
         disposer.start();
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();

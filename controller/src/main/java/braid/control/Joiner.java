@@ -32,18 +32,21 @@ final class Joiner {
     private final Spreader spreader;
     private final Card card;
     private final Founders founders;
+    private final LostReplicas lost;
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
     private long joinedEpoch;
+    private long joinedHistory;
     private boolean trying;
 
-    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders) {
+    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders, LostReplicas lost) {
         this.context = context;
         this.catalog = catalog;
         this.spreader = spreader;
         this.card = Card.of(context.config());
         this.founders = founders;
+        this.lost = lost;
     }
 
     void start(Runnable whenJoined) {
@@ -66,10 +69,12 @@ final class Joiner {
         return member != null && member.card().address().equals(card.address());
     }
 
-    /** A catalog that was forced back to life may have forgotten this node, or have removed it meanwhile. */
+    /** A restored catalog may have forgotten this node. One that was forced back to life may also have removed it. */
     private boolean isDue() {
         return !isRecorded()
-                && (catalog.member(card.node()) != null || catalog.charter().epoch() != joinedEpoch);
+                && (catalog.member(card.node()) != null
+                        || catalog.charter().epoch() != joinedEpoch
+                        || (catalog.history() != joinedHistory && !catalog.wasRemoved(card.node())));
     }
 
     private boolean isRecorded() {
@@ -84,6 +89,7 @@ final class Joiner {
 
     private void attempt() {
         joinedEpoch = catalog.charter().epoch();
+        joinedHistory = catalog.history();
         CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0
                 ? founders.greet(Math.floorMod(card.node() + attempts + 1, founders.count()))
                 : completedFuture(null);
@@ -128,9 +134,11 @@ final class Joiner {
         if (catalog.cluster() == 0) {
             return CompletableFuture.failedFuture(Editor.noLeader(catalog));
         }
-        Supplier<CompletableFuture<Void>> apply = () ->
-                context.leaders().callOnce(new Join(card, catalog.edition())).thenAccept(spreader::absorb);
-        return isRecorded()
+        Supplier<CompletableFuture<Void>> apply = () -> {
+            lost.requireNone();
+            return context.leaders().callOnce(new Join(card, catalog.edition())).thenAccept(spreader::absorb);
+        };
+        return isRecorded() || !lost.list().isEmpty()
                 ? catalog.refresh().thenCompose(fresh -> isRecorded() ? completedFuture(null) : apply.get())
                 : apply.get();
     }

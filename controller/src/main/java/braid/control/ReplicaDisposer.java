@@ -52,6 +52,7 @@ final class ReplicaDisposer {
     private final Surveyor surveyor;
     private final Spreader spreader;
     private final ClockLag lag;
+    private final LostReplicas lost;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
@@ -66,13 +67,20 @@ final class ReplicaDisposer {
     /** Whether a replica has been discarded since the lag was last forgotten. A start may not know yet that it is left out. */
     private boolean rejoining;
 
-    ReplicaDisposer(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
+    ReplicaDisposer(
+            NodeContext context,
+            Shards shards,
+            CatalogCopy catalog,
+            Surveyor surveyor,
+            Spreader spreader,
+            LostReplicas lost) {
         this.context = context;
         this.shards = shards;
         this.replicas = shards.replicas();
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
+        this.lost = lost;
         this.lag = new ClockLag(context);
     }
 
@@ -115,11 +123,13 @@ final class ReplicaDisposer {
     }
 
     private void setAside() {
+        List<Integer> lostByRestore = lost.list();
         for (ReplicaStatus replica : replicas.statuses()) {
             int shard = replica.shard();
             replicas.setAside(
                     shard,
                     isLeftOut(replica)
+                            || lostByRestore.contains(shard)
                             || isOverruled(replica)
                             || isBeingGivenUp(catalog, context.self(), replica)
                             || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
@@ -258,6 +268,7 @@ final class ReplicaDisposer {
         Holding holding = catalog.holding(replica.shard());
         boolean stillNeeded = replica.inTouch() && replica.members().isVoter(context.self());
         return holding != null
+                && lost.list().isEmpty()
                 && !isBeingTakenOver(replica.shard())
                 && (isLeftOut(replica) || !(stillNeeded || holding.nodes().contains(context.self())));
     }
