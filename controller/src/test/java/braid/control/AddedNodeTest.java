@@ -97,6 +97,24 @@ class AddedNodeTest {
         assertSound(4);
     }
 
+    @Test
+    void oneThatALaterRecoveryOfTheCatalogForgetsGoesOn() {
+        restore();
+        cluster.kill(0);
+        start(3);
+        cluster.runFor(60_000);
+        keys.addAll(cluster.write("orders", "later", 200));
+        assertThat(cluster.node(3).shards().all()).hasSizeGreaterThan(1);
+        cluster.kill(1, 2, 3);
+        start(0);
+        cluster.await(admin.recover(Catalog.SHARD));
+        assertThat(cluster.copy(0).member(3)).isNull();
+        start(3);
+        start(1, 2);
+
+        assertSound(4);
+    }
+
     /** Returns the keys that are written once the nodes have replicas. */
     private List<String> add(int... nodes) {
         start(nodes);

@@ -1,0 +1,55 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.testing.SimDisk;
+import java.util.List;
+
+/** A node on its newer folder starts together with the restored ones, so before the restore is on record. */
+final class EarlyNewerFolderTest extends Story {
+    @ExpectedToFail
+    void theClusterKeepsTheBackupsCatalog() {
+        start(3, 4, 20, 1);
+        cluster.createFeed("dropped", List.of("orders"), List.of(), 1);
+        List<SimDisk.Image> backup = backUp();
+        add();
+        world.await(cluster.operator.admin().drain(3));
+        world.await(cluster.operator.admin().dropFeed("dropped"));
+        pass(10);
+
+        restoreAllButTheAddedNode(backup);
+
+        assertThat(leaderOf(Catalog.SHARD).node().context().catalog().feed("dropped"))
+                .as(ExpectedToFail.SYMPTOM)
+                .isNotNull();
+    }
+
+    @ExpectedToFail
+    void anAddedNodeWithLostReplicasStops() {
+        start(3, 4, 20, 1);
+        List<SimDisk.Image> backup = backUp();
+        add();
+
+        restoreAllButTheAddedNode(backup);
+
+        assertThat(node(3).isRunning()).as(ExpectedToFail.SYMPTOM).isFalse();
+    }
+
+    private void add() {
+        cluster.addNode();
+        pass(30);
+        assertThat(node(3).node().shards().all()).isNotEmpty();
+    }
+
+    private void restoreAllButTheAddedNode(List<SimDisk.Image> backup) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        for (int id = 0; id < backup.size(); id++) {
+            node(id).host.disk().copyIn(backup.get(id));
+        }
+        node(3).mayBeRefused(true);
+        node(3).restart();
+        cluster.nodes.forEach(SimNode::startIfDown);
+        pass(15);
+    }
+}
