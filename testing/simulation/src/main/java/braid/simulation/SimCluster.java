@@ -84,6 +84,7 @@ final class SimCluster {
     private final List<Long> sentAtMillis = new ArrayList<>();
     private final Set<Dates> datings = new HashSet<>(Set.of(Dates.NONE));
     private int clients;
+    private long lastEpoch;
 
     /** Starts the nodes, which form a cluster as time passes. */
     SimCluster(World world, Plan plan) {
@@ -320,14 +321,31 @@ final class SimCluster {
         Runnable look = () -> List.copyOf(feeds.keySet()).stream()
                 .map(catalog::feed)
                 .filter(Objects::nonNull)
-                .forEach(this::learn);
+                .forEach(copy -> learn(copy, catalog.epoch()));
         look.run();
         catalog.onChange(look);
         catalog.onChange(() -> datings.add(catalog.dates()));
     }
 
+    /** A recovered catalog that has lost a move's outcome, but not its proposal, makes the move again at a later stamp. */
+    private void forgetIfDecidedAnew(Feed known, Layout present) {
+        if (known.layouts().stream()
+                .anyMatch(lost -> lost.version() == present.version() && lost.since() < present.since())) {
+            List<Layout> earlier = known.layouts().stream()
+                    .filter(layout -> layout.version() < present.version())
+                    .toList();
+            feeds.put(
+                    known.id(),
+                    known.withSettled(present.version() - 1, known.homes()).withLayouts(earlier));
+        }
+    }
+
     /** Some node's copy has each layout before it is dropped, so none is missed here. */
-    private void learn(Feed copy) {
+    private void learn(Feed copy, long epoch) {
+        lastEpoch = Math.max(lastEpoch, epoch);
+        if (epoch > 0 && epoch == lastEpoch) {
+            copy.keptLayouts().forEach(layout -> forgetIfDecidedAnew(feed(copy.id()), layout));
+        }
         Feed known = feed(copy.id());
         if (copy.settled() > known.settled()) {
             List<Layout> layouts = new ArrayList<>(known.layouts());
