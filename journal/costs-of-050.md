@@ -16,8 +16,10 @@ All runs are from an otherwise idle virtual machine with 32 cores, which held ev
 | Beside that, with still later fixes (a5183037) | 37.9, 37.9, 36.9 | 6.81, 6.87, 6.48 | 24.8, 25.3, 25.2 | 2.80, 2.93, 2.93 |
 | 0.4.0, on a fourth | 35.6, 36.4, 35.6 | 6.13, 6.19, 6.01 | 23.4, 22.9, 23.7 | 2.69, 2.67, 2.74 |
 | Beside that, with nearly all fixes (8f2d23eb) | 36.1, 36.1, 37.1 | 6.41, 6.38, 6.62 | 25.5, 25.2, 24.4 | 2.90, 2.86, 2.83 |
+| 0.4.0, on a fifth | 36.9, 38.1, 37.1 | 6.63, 6.82, 6.53 | 23.9, 25.2, 23.6 | 2.72, 2.87, 2.74 |
+| Beside that, with the last fixes (6a36beff) | 36.4, 36.9, 37.9 | 6.57, 6.69, 7.01 | 25.1, 27.1, 26.2 | 2.97, 2.89, 3.15 |
 
-In the last pair, the fixes cost 0.5 ms and 5% more server cores on 48 nodes, and 1.8 ms and 6% on three. In the earlier pairs each median lay within 0.4.0's own range, though the third's is wide: its host kept the first run waiting. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
+In the last pair, the medians on 48 nodes lie within 0.4.0's range, and on three the fixes cost 2.3 ms and 8% more server cores. In the pair before, they cost 0.5 ms and 5% on 48 nodes, and 1.8 ms and 6% on three. In the earlier pairs each median lay within 0.4.0's own range, though the third's is wide: its host kept the first run waiting. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
 
 ## Bounds that had been broken
 

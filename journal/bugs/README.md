@@ -8,6 +8,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
+| [added-node-returns-with-lost-replicas](added-node-returns-with-lost-replicas.md) | A node added after the backup returned with its lost replicas |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
 | [added-topic-skipped-kept-records](added-topic-skipped-kept-records.md) | A Kafka consumer that added a topic skipped its kept records if one had expired |
 | [aiokafka-hangs-in-stop](aiokafka-hangs-in-stop.md) | An aiokafka group stood still after faults, with no error |
@@ -15,6 +16,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
 | [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |
+| [backup-without-an-anchor](backup-without-an-anchor.md) | A backup from after an upgrade on full disks was restored unnoticed |
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
@@ -22,8 +24,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
 | [checks-swallowed-by-callbacks](checks-swallowed-by-callbacks.md) | The simulation did not fail on wrong answers that a library's reader got |
+| [client-id-broke-log-lines](client-id-broke-log-lines.md) | A Kafka client could write lines of its own into a node's log |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
 | [clock-ahead-saved-a-batch-twice](clock-ahead-saved-a-batch-twice.md) | After a recovery, a Kafka producer saved a batch twice if its clock was ahead |
+| [clocks-set-in-turn-misdated](clocks-set-in-turn-misdated.md) | Clocks that were set right one after another misdated changes for five seconds more |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
@@ -33,7 +37,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [coordinator-for-a-suspended-token](coordinator-for-a-suspended-token.md) | A librdkafka group that started while tokens were suspended stood still afterwards |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
+| [copy-lost-large-columns-under-a-new-key](copy-lost-large-columns-under-a-new-key.md) | The Debezium copy lost a large column when its row got a new key |
+| [copy-lost-values-of-some-types](copy-lost-values-of-some-types.md) | The Debezium copy lacked columns of some types, and had nulls for some values |
+| [copy-mixed-tables-of-one-topic](copy-mixed-tables-of-one-topic.md) | The Debezium copy mixed the rows of two tables |
+| [copy-of-partitioned-table-stayed-stale](copy-of-partitioned-table-stayed-stale.md) | The Debezium copy of a partitioned table stayed at its snapshot |
+| [copy-of-unlogged-table-stayed-stale](copy-of-unlogged-table-stayed-stale.md) | The Debezium copy of an unlogged table stayed at its snapshot |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
+| [copy-without-rows-passed-a-migration](copy-without-rows-passed-a-migration.md) | A Debezium copy without rows took a table whose migration it had passed over |
 | [copy-wrong-for-five-more-sources](copy-wrong-for-five-more-sources.md) | The Debezium copy ran on with wrong rows in five more cases |
 | [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |
 | [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
@@ -49,7 +59,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [debezium-migrations](debezium-migrations.md) | The Debezium recipe's copy was silently wrong after a shift of keys or a migration |
 | [debezium-nulls-and-snapshots](debezium-nulls-and-snapshots.md) | The Debezium recipe saved defaults for NULL, and kept deleted rows |
 | [doctor-missed-a-lost-checkpoint](doctor-missed-a-lost-checkpoint.md) | The doctor did not name a group that was stuck on a lost checkpoint |
+| [doctor-missed-hung-disks](doctor-missed-hung-disks.md) | The doctor did not know of hung disks |
 | [doctor-never-saw-wide-groups](doctor-never-saw-wide-groups.md) | `braid doctor` did not get to see 75 wide groups |
+| [down-shard-starved-a-worker](down-shard-starved-a-worker.md) | A shard that was down starved an HTTP worker's other streams |
 | [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
@@ -62,17 +74,25 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
+| [faults-of-the-clock-lag](faults-of-the-clock-lag.md) | A returning node's clock lag was lost, kept too long, missed, or counted needlessly |
+| [fenced-worker-passed-a-loss](fenced-worker-passed-a-loss.md) | A fenced HTTP worker was not told that its page was lost |
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
 | [flood-evicted-plain-producers](flood-evicted-plain-producers.md) | A flood of plain Kafka producers was evicted, and saved twice |
+| [flood-jammed-the-links](flood-jammed-the-links.md) | A flood that fills the links between nodes stops all writes |
+| [flood-without-acks-lost-records](flood-without-acks-lost-records.md) | A flood of Kafka producers with acks=0 lost records when they exited |
 | [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
+| [force-gives-up-a-stalled-survivor](force-gives-up-a-stalled-survivor.md) | `--force` without a preview gives up a survivor that stalls |
 | [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
 | [foreign-address-ended-clients](foreign-address-ended-clients.md) | Another cluster at a moved node's old address ended library clients |
 | [forgotten-producers-retry-saved-twice](forgotten-producers-retry-saved-twice.md) | A forgotten Kafka producer's first batch was saved twice |
+| [forming-group-skipped-healthy-partitions](forming-group-skipped-healthy-partitions.md) | A new Kafka group that rebalanced during an outage skipped what its healthy partitions got |
 | [frontend-token-left-its-node](frontend-token-left-its-node.md) | A Kafka consumer with a valid token got `TOPIC_AUTHORIZATION_FAILED` when a node was slow |
 | [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
+| [full-disk-and-a-stop-stall-reads](full-disk-and-a-stop-stall-reads.md) | Reads stop with one disk full and another node down |
+| [full-disk-filled-the-heap](full-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed full |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
@@ -83,6 +103,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
+| [hand-off-hid-an-expiry](hand-off-hid-an-expiry.md) | A hand-off hid a stream's expiry from an HTTP worker |
+| [hasty-trim-expired-a-cursor](hasty-trim-expired-a-cursor.md) | A trim without its note expires a cursor that has missed nothing |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
 | [healthy-with-one-copy](healthy-with-one-copy.md) | Status said healthy while shards had one copy |
 | [held-hand-off-not-shown](held-hand-off-not-shown.md) | A hand-off that held an HTTP worker was shown nowhere |
@@ -90,6 +112,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
+| [hung-disk-filled-the-heap](hung-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed hung |
 | [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
@@ -97,6 +120,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
+| [kafka-group-stands-still-after-suspension](kafka-group-stands-still-after-suspension.md) | A librdkafka group that subscribed during an outage stands still afterwards |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
@@ -110,11 +134,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |
 | [late-copy-lacked-rows](late-copy-lacked-rows.md) | A Debezium copy that began after the retention lacked most rows |
+| [late-copy-missed-a-refusal](late-copy-missed-a-refusal.md) | A late Debezium copy ran on at a table that it cannot follow |
 | [late-group-request](late-group-request.md) | A late copy of a drop, a seek or a commit undid what was done to a group since |
 | [late-http-order](late-http-order.md) | A late HTTP request dropped a feed that had been made anew |
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
 | [later-catalog-discarded](later-catalog-discarded.md) | A catalog that went on after its recovery was discarded, and a table with it |
+| [leap-expired-starts-by-time](leap-expired-starts-by-time.md) | After a leap of all clocks, starts by time failed for as long as the leap |
 | [left-out-revocation-discarded](left-out-revocation-discarded.md) | A left-out catalog was discarded with a revocation and a longer retention |
+| [left-out-setting-lost-after-two-recoveries](left-out-setting-lost-after-two-recoveries.md) | After two recoveries, a left-out catalog was discarded with a setting that only it had |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
@@ -126,6 +153,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
+| [mergers-credit-has-no-sum](mergers-credit-has-no-sum.md) | The credit of hundreds of mergers ended nodes |
 | [mergers-hold-an-entry-of-each-shard](mergers-hold-an-entry-of-each-shard.md) | Teams that caught up on large values ended nodes |
 | [message-for-another-node](message-for-another-node.md) | A node took in messages that were meant for another at its address |
 | [migration-not-noticed](migration-not-noticed.md) | The Debezium recipe's copy was wrong after a change of precision or of an enum |
@@ -133,12 +161,16 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
+| [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
+| [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
+| [new-copy-kept-a-dropped-tables-rows](new-copy-kept-a-dropped-tables-rows.md) | A new Debezium copy kept the rows of a dropped table |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
 | [newer-changes-before-the-error](newer-changes-before-the-error.md) | A reader of lost changes got newer ones before `CURSOR_UNSAFE` |
+| [newer-folder-kept-a-lost-catalog](newer-folder-kept-a-lost-catalog.md) | A node that missed a restore kept facts of the lost catalog |
 | [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
 | [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
@@ -153,14 +185,19 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
 | [overshoot-hid-rightly-dated-changes](overshoot-hid-rightly-dated-changes.md) | After the clocks were corrected too far, a start by time skipped rightly dated changes |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
+| [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
+| [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
 | [preview-vouched-for-ended-era](preview-vouched-for-ended-era.md) | A preview ruled out a loss by two logs that had been left out |
+| [producer-not-told-in-a-new-partition](producer-not-told-in-a-new-partition.md) | A Kafka producer was not told of its loss in a partition that it had not used |
+| [producer-without-acks-loses-records](producer-without-acks-loses-records.md) | A Kafka producer with acks=0 loses records though no node fails |
 | [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
+| [quiet-writer-not-told](quiet-writer-not-told.md) | A Java writer that was quiet on a shard was not told of its lost writes |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
 | [readers-of-a-flood-expired](readers-of-a-flood-expired.md) | Readers of a flood fell behind until they expired |
@@ -169,6 +206,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
+| [refused-handshake-said-nothing](refused-handshake-said-nothing.md) | kafka-python could not log in, and nothing said why |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
 | [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
@@ -194,18 +232,26 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
+| [safe-to-stop-beside-a-lagging-copy](safe-to-stop-beside-a-lagging-copy.md) | A node was called safe to stop while another was gigabytes behind |
+| [safe-to-stop-with-followers-cut-apart](safe-to-stop-with-followers-cut-apart.md) | A leader was called safe to stop while its followers could not reach each other |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
+| [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
 | [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
+| [seek-hid-a-dropped-table](seek-hid-a-dropped-table.md) | After a new snapshot, a Debezium copy kept the rows of a dropped table |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [shift-hid-later-writes](shift-hid-later-writes.md) | After a shift of dates, given-up nodes deleted writes that they had taken since the recovery |
 | [shift-redated-read-changes](shift-redated-read-changes.md) | A shift of dates gave another time to changes that had been read |
 | [shift-redated-saved-changes](shift-redated-saved-changes.md) | A shift redated the changes of shards that were out of reach |
+| [silent-neighbours-backdated-changes](silent-neighbours-backdated-changes.md) | Changes were dated before an outage if the neighbours fell silent just after the restart |
 | [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
+| [size-limit-left-disks-full](size-limit-left-disks-full.md) | A size limit did not free full disks whose history was in open files |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
+| [slow-producers-stopped-pipelining](slow-producers-stopped-pipelining.md) | A few slow Kafka producers made a healthy one wait for seconds |
+| [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
@@ -218,6 +264,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
+| [stuck-table-stalls-kafka-writes](stuck-table-stalls-kafka-writes.md) | Kafka producers of a stuck table stall their node's writes to healthy tables |
 | [successor-lost-its-disk](successor-lost-its-disk.md) | A new voter that lost its disk waited for the dead node that it replaced |
 | [suspension-not-shown](suspension-not-shown.md) | Suspended tokens were shown by no tool once one was accepted |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
@@ -227,6 +274,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
 | [told-group-taken-for-returned](told-group-taken-for-returned.md) | A lost Kafka group that had only been refused skipped once new groups were accepted |
 | [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
+| [trim-in-a-leap-hid-expired-changes](trim-in-a-leap-hid-expired-changes.md) | After a long leap of all clocks, a start by time passed over expired changes in silence |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
@@ -238,10 +286,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
 | [way-back-deleted-a-table](way-back-deleted-a-table.md) | Going back to a left-out history deleted its table |
 | [way-back-deleted-what-it-kept](way-back-deleted-what-it-kept.md) | The manual's way back for some shards deleted the history that it was to keep |
+| [way-back-drops-a-setting](way-back-drops-a-setting.md) | The way back by `go-back` drops the settings and revocations of the side that is kept |
 | [way-back-emptied-other-shards](way-back-emptied-other-shards.md) | The manual's way back to another history destroyed the other shards |
 | [way-back-safe-point-too-late](way-back-safe-point-too-late.md) | After the way back to an ended history, a Kafka consumer skipped kept records and kept lost ones |
 | [way-back-told-nobody](way-back-told-nobody.md) | After the way back for a whole cluster, a Kafka group went on unaware |
 | [way-back-under-old-ids](way-back-under-old-ids.md) | Going back gave a table of 0.4.0 another table's changes |
+| [wide-flood-ends-small-heaps](wide-flood-ends-small-heaps.md) | A flood into 400,000 partitions ended nodes with small heaps |
 | [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |

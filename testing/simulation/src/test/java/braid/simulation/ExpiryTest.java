@@ -1,7 +1,10 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Table;
@@ -70,6 +73,27 @@ class ExpiryTest extends Story {
 
         assertThat(readToEnd(reader(0).after(reader.lastCursor())).changes).containsExactly(fresh);
         assertThat(readToEnd(reader(0).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @ExpectedToFail
+    void norIfItsTrimCouldNotWaitForANote() {
+        String leaver = keyOfStream(0);
+        Cursor cursor = readToEnd(reader(0)).lastCursor();
+        world.await(move(leaver, 1));
+        Write doomed = save(leaver);
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        await(() ->
+                readToEnd(reader().afterStamp(doomed.position().stamp() - 1)).failure() != null);
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        awaitHealth();
+
+        Throwable refusal = catchThrowable(
+                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
+        assertThat(refusal)
+                .satisfiesAnyOf(
+                        none -> assertThat(none).isNull(),
+                        why -> assertThat(why).hasMessageContaining("retention has removed"));
+        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
     }
 
     @ParameterizedTest
