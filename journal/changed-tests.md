@@ -170,6 +170,27 @@ A fifth model, which wrote none of these changes, judged each from its diff and 
 | The promises of `docs/nodes.md` and `docs/backup.md` | `--force` without a preview gives up a stalled survivor. A newer folder that starts early can give a restored cluster its catalog. | They left that out. | **Weaker.** The first is a known issue. [The second](bugs/newer-folder-kept-a-lost-catalog.md) is not, and its test asks only that the nodes agree. |
 | The promise of `docs/debezium.md` | Columns of some types are left out or become null, and the program cannot tell. | It promised more than Debezium does. | **Weaker.** That copy is wrong in silence, with no known issue and no test, and the README calls it exact. |
 
+## Sixth review
+
+A sixth model, which wrote none of these changes, judged each from its diff and from today's code. It replayed the seeds of the first two with both forms, and ran today's form of the next two, with added printing. It only read the rest.
+
+| Test or promise | The change | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- | --- |
+| The simulation's `Relocation` | The old process need not stop if the new one may be refused, is down, and no running node has it as the old one's replacement. The scenario then kills the old one. | Yes. Only a replaced process must stop. With seed 6002352 the node had no replicas left, so the scenario did not wait for the new process, and no running node admitted it. | Yes wherever a running node knows of the replacement, the new process runs, or the two nodes share a shard. **Slightly looser than needed:** it does not ask a node that is down, as one was with that seed, nor why the new process is down. |
+| The simulation's record of layouts | After a recovery of the catalog, a layout with a later stamp replaces the known one of its version. | Yes. With seed 6100827 it kept a layout whose stamp was beyond the survivor's log, and judged readers of the new history by it. | Yes without such a recovery, and the checks of readers are the same. **Looser than needed after one:** it does not ask whether the known layout was lost. A later stamp for one that was kept, or made since, would be believed too, and show only if a reader's record contradicts it. |
+| `SlowReadersTest`, a burst beside a stalled shard | Its draft checked the memory after the readers had caught up, and failed. The check now comes before that. | No | **Looser.** The limit is 48 MiB. A node holds 29 in the stall, and 53 afterwards, which nothing checks. [The bug](bugs/mergers-credit-has-no-sum.md) is a known issue, but that one's test has 1,500 readers for these 300, no stall, and a limit of 64 MiB. Each reader must still get everything. |
+| `WorkersErrorsTest`, an outage | New, and changed before its first commit. Two of the first 30 pages may take over 200 ms, and none of the next 30. | Not known. The draft was not committed. | It cannot be compared with the draft, and no earlier case was weakened. **It has slack:** each case has one slow page, of 1.05 or 2.05 s, and it counts slow pages without limiting their length. |
+| `WorkersErrorsTest.anotherStreamsChangesDoNotHideAnExpiry` | It gains a delay of 60 ms. | No | Stricter. It again has a refusal that comes after the page would have been sent. The case of 110 ms is still a known issue. |
+| `SlowReadersTest`, readers that start behind | It looks every millisecond, also while readers open, and ends once all have everything. | Yes. It missed the peaks. | Stricter, with the same load and limit. It sees 43 MiB of the 48 allowed. |
+| The known issue `wide-flood-ends-small-heaps` | It was removed with [its fix](bugs/wide-flood-ends-small-heaps.md), for `WideFileTest`. | Outdated | Yes for the cause that was found. **Narrower:** the flood on real nodes passed once, and is no longer a test. |
+| `LostHistoryTest`, a writer's second loss | It is renamed for the part that is still open. | No | Yes. Its steps and assertion are the same, and must fail. |
+| `DebeziumTest`, `WriterTest` and `TwoStreamWorker` | Helpers are shared, and a reply has one more field. | No | Yes. Earlier tests have the same steps and assertions. |
+| The promise of `docs/client.md` | `WRITER_FORGOTTEN` can also mean that writes may be lost, if the shard had refused or forgotten the writer. | In part. A forgotten writer could get it needlessly before. | **Weaker:** a refused writer that lost nothing now gets it too. That is [a fix's cost](bugs/quiet-writer-not-told.md), and a known issue. More real losses are told. |
+| The promises of `docs/debezium.md` | Values that were lost in silence are copied, or stop the copy or the connector. The README no longer calls the copy exact. | Yes. They left out some losses. | Stricter against a wrong copy. **Weaker** in that an array of nulls alone, which was copied rightly, stops the copy, and one failed conversion stops all tables. [Two silent losses](bugs/copy-lost-values-of-some-types.md) remain, as a known issue with a test. |
+| The promises of `docs/promises.md` | The results are those of 0.5.0, in which `slow` failed. | Outdated | Yes. No promise or check of the audit changed. The 3 s limit stands, and [its breach](bugs/narrow-link-held-a-writer.md) is a known issue with no test in CI. That `broad` can fail without spare cores is still in the README. |
+| The promise of `docs/http.md` | Later pages do not wait for a stream that has been silent for 1 s. | No, but keeping it starved the other streams. | **Weaker,** as [a fix's cost](bugs/down-shard-starved-a-worker.md). A returning stream's error can come a few pages late. The test asks only a second after the cluster has healed. |
+| The promises of `docs/backup.md` | A newer folder with replicas that runs before the restored cluster serves can bring lost changes back. | They left that out. | **Weaker.** It is [a known issue](bugs/added-node-returns-with-lost-replicas.md), with tests that are expected to fail. |
+
 ## The round's scripts
 
 The round began with a script for each known bug, which fails while its bug shows. These eight were thought to be wrong. A model that wrote none of the
