@@ -462,6 +462,7 @@ public final class Merger implements PageSource {
         subscriptions.clear();
         ready.clear();
         largeEntries.clear();
+        readAhead.clear();
         packing = false;
         stretches++;
     }

@@ -8,6 +8,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
+import braid.shard.ShardProtocol.OpenWatch;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.util.ArrayList;
@@ -42,7 +43,49 @@ class SlowReadersTest extends Story {
     }
 
     @Test
+    void readsThatHaveEndedTakeNoCreditFromLaterOnes() {
+        startWithSmallHeaps(6);
+        writeHistory(400, 20_000);
+        BraidClient client = cluster.client(cluster.newHost("teams"));
+        List<Integer> credits = new ArrayList<>();
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof OpenWatch watch) {
+                credits.add(watch.credit());
+            }
+            forward.accept(envelope, 0);
+        });
+
+        for (int reads = 0; reads < 60; reads++) {
+            String feed = cluster.createFeed("short" + reads, List.of("orders"), List.of(), 1)
+                    .name();
+            try (Reader reader = world.await(client.openReader(
+                    ReadOptions.feed(feed).from(Start.earliest()).bufferBytes(64 << 10)))) {
+                await(() -> reader.poll() != null);
+            }
+            pass(30);
+        }
+
+        assertThat(credits).hasSizeGreaterThanOrEqualTo(60).containsOnly(credits.get(0));
+    }
+
+    @Test
     void aBurstOnQuietFeedsKeepsWithinTheHeapThoughAShardHasJustStalled() {
+        burstBesideAStalledShard();
+
+        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
+        readEverythingSlowly();
+    }
+
+    @ExpectedToFail
+    void andSoDoesItsSlowReadersCatchingUp() {
+        burstBesideAStalledShard();
+
+        readEverythingSlowly();
+
+        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isBetween(1L << 20, RINGS + HEAP / 2);
+    }
+
+    private void burstBesideAStalledShard() {
         startWithSmallHeaps(6);
         openReaders(300);
         String key = keyIn(0);
@@ -59,9 +102,6 @@ class SlowReadersTest extends Story {
             watchUntil(writer::isDone);
         }
         stalled.forEach(node -> node.host.resume());
-
-        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
-        readEverythingSlowly();
     }
 
     @ExpectedToFail
