@@ -70,6 +70,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
+| [ended-mergers-kept-their-credit](ended-mergers-kept-their-credit.md) | After some short reads, a node's later readers were slow until it restarted |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
@@ -186,6 +187,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [overshoot-hid-rightly-dated-changes](overshoot-hid-rightly-dated-changes.md) | After the clocks were corrected too far, a start by time skipped rightly dated changes |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
+| [pages-wait-in-an-outage-after-resizes](pages-wait-in-an-outage-after-resizes.md) | In an outage, an HTTP worker's full pages wait if its backlog spans resizes |
 | [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
