@@ -207,5 +207,8 @@ For the four of `connectors`, what makes the difference is the manual, not the c
 | `record/01` | It read each stream across a move to learn where a key is, and `tail` now [stops at a hand-off](bugs/tail-passed-a-hand-off.md). | The same, with `--pass-hand-offs`. Those reads must succeed. | Yes. The reads under test and their check are unchanged. |
 | `library/14`, `library/15` | Neither is wrong. Both passed here, and why they had failed is not known. | They are unchanged. | Yes |
 
+`connectors/02`, `04` and `12` later ceased to run, since their rig leaves out the manual's `migrations.sql`, which now sets the replica identity. With that step added to the rig, and nothing else changed,
+all five Debezium scripts pass. No review has checked that change.
+
 The testers' recorder was outdated too. Its checker now takes a jump of Kafka's offsets by any multiple of 10<sup>7</sup>, and the mark of the first layout in the cursor
 of a reader that asked for that layout.

@@ -134,6 +134,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |
+| [last-seeds](last-seeds.md) | Three seeds of the last campaign |
 | [late-copy-lacked-rows](late-copy-lacked-rows.md) | A Debezium copy that began after the retention lacked most rows |
 | [late-copy-missed-a-refusal](late-copy-missed-a-refusal.md) | A late Debezium copy ran on at a table that it cannot follow |
 | [late-group-request](late-group-request.md) | A late copy of a drop, a seek or a commit undid what was done to a group since |
