@@ -53,13 +53,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts today's nodes on a cluster of an earlier release that has been through retention, moves, dropped feeds and a forced recovery
- * that lost changes. {@code src/test/releases/record-eventful} makes it, and notes what that release answered. The
- * tests share the cluster, so those that write come last.
+ * that lost changes, and from 0.5.0 on a restore that lost more. {@code src/test/releases/record-eventful} makes it, and
+ * notes what that release answered. The tests share the cluster, so those that write come last.
  */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
 final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
@@ -188,8 +188,10 @@ final class EventfulUpgradeTest {
     }
 
     @Test
-    void kafkaOffsetsThatTheRecoveryGaveUpStillFail() {
-        for (var lost : recorded.get("lost_offsets").properties()) {
+    void kafkaOffsetsOfLostRecordsStillFail() {
+        var offsets = new ArrayList<>(recorded.get("lost_offsets").properties());
+        offsets.addAll(recorded.path("unsaved_offsets").properties());
+        for (var lost : offsets) {
             TopicPartition partition = new TopicPartition("changes", Integer.parseInt(lost.getKey()));
             try (var consumer = consumer("new")) {
                 consumer.assign(List.of(partition));

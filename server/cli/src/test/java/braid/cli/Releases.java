@@ -6,9 +6,12 @@ import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.MovedFolder;
+import braid.shard.Anchor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -21,6 +24,13 @@ final class Releases {
                 .inheritIO()
                 .start();
         assertThat(tar.waitFor()).isZero();
+        for (int node = 0; node < 3; node++) {
+            // Unpacked folders are copies, and would count as a restore.
+            Path data = folder.resolve("cluster/node" + node + "/data");
+            if (Files.exists(data.resolve(Anchor.FILE))) {
+                MovedFolder.accept(data);
+            }
+        }
     }
 
     static LocalCluster start(Path folder) throws InterruptedException {
