@@ -8,8 +8,7 @@ c.put('orders', keys('early', 100))
 c.cut(2)
 need('node 2 to notice the cut', lambda: c.status(2).get('available') is False)
 if not CONTROL:
-    command = [*c.inside(2), *c.command('cluster', 'recover', 'all', '--force', via=2)]
-    need('the recovery', lambda: 'Recovered' in sh(*command, check=False).stdout)
+    c.recover(via=2, inside=True)
 c.put('orders', keys('late', 100), via=0)
 c.heal(2)
 sleep(10)

@@ -8,13 +8,8 @@ from rig import *
 MONTH_MILLIS = 30 * 86_400_000
 c = Cluster(3, heap='256m', apart=True).up(orders=1)
 
-
-def recovers(shard, via):
-    return 'Recovered' in sh(*c.inside(via), *c.command('cluster', 'recover', shard, '--force', via=via), check=False).stdout
-
-
 c.cut(2)
-need('a recovery', lambda: recovers('all', 2))
+c.recover(via=2, inside=True)
 sleep(2)  # A recovery is dated to the second.
 need('the new retention', lambda: c.cli('cluster', 'set', '--retention', '30d', via=0, check=False).returncode == 0)
 c.heal(2)
@@ -27,6 +22,6 @@ for node in 0, 1:
 c.start(0, 1)
 need('the nodes', lambda: c.status(0) and c.status(1))
 if not CONTROL:
-    need('the recovery of the catalog', lambda: recovers('catalog', 0))
+    c.recover('catalog', via=0, inside=True)
 millis = need('the settings', lambda: c.status(0).get('settings'))['retention_millis']
 verdict(millis != MONTH_MILLIS, f'the retention is {millis // 86_400_000} days, and they had acknowledged 30')

@@ -184,10 +184,16 @@ class Cluster:
         assert replicas == [[n, n + 1, n + 2] for n in range(0, self.size, 3) for _ in range(3 * len(replicas) // self.size)], replicas
         return self
 
-    def recover(self, which='all', via=None):
+    def recovers(self, which='all', via=None, inside=False):
+        """Previews a recovery and applies it, with `inside` from that node's side of a cut. Returns whether it was applied."""
+        command = [*(self.inside(via) if inside else ()), *self.command('cluster', 'recover', which, '--json', via=via)]
+        if sh(*command, check=False).returncode:
+            return False
+        return '"applied":true' in sh(*command, '--force', check=False).stdout.replace(' ', '')
+
+    def recover(self, which='all', via=None, inside=False):
         """Forces a recovery as soon as the cluster has noticed that it needs one."""
-        command = lambda: self.cli('cluster', 'recover', which, '--force', '--json', via=via, check=False)
-        need('the recovery', lambda: '"applied":true' in command().stdout.replace(' ', ''))
+        need('the recovery', lambda: self.recovers(which, via, inside))
 
     def table(self, name, partitions=48, **more):
         answer = self.settle('/v1/tables', {'name': name, 'partitions': partitions, **more})

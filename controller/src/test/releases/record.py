@@ -17,7 +17,7 @@ def recover(c, *survivors):
     c.start(*survivors)
     need('the survivors', lambda: all(map(c.status, survivors)))
     sleep(3)
-    c.cli('cluster', 'recover', 'all', '--force', via=survivors[0])
+    c.recover(via=survivors[0])
     c.wait('available')
 
 

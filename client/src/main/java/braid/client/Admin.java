@@ -196,6 +196,11 @@ public final class Admin {
                         .thenApply(Recoveries::steps);
     }
 
+    /** Does the same for the preview of one shard. */
+    public CompletableFuture<Recovered> recover(Recovered step) {
+        return recover(List.of(step)).thenApply(done -> done.get(0));
+    }
+
     /** Says where the history of {@link #recordRestore} would end. */
     public CompletableFuture<Restored> previewRestore() {
         return client.call(new RecordRestore(0, true));

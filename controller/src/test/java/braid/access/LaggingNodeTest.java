@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
+import braid.control.ForcedRecovery;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -128,7 +129,7 @@ final class LaggingNodeTest {
         world.runFor(Duration.ofMinutes(2));
         assertThat(outcome(admin.describe("orders"))).isEqualTo("UNAVAILABLE");
 
-        world.await(admin.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin.admin()));
         SuspendedTokensTest.write(world, "db0", SuspendedTokensTest.fileToWrite(world, admin), "first");
         assertThat(outcome(admin.describe("orders"))).isEqualTo("OK");
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
+import braid.control.ForcedRecovery;
 import braid.host.Disk;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
@@ -131,7 +132,7 @@ final class SuspendedTokensTest {
         start(0);
         world.runFor(Duration.ofSeconds(4));
 
-        world.await(admin.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin.admin()));
 
         assertThat(outcomeFor(leaver)).contains("suspended");
     }
@@ -142,7 +143,7 @@ final class SuspendedTokensTest {
         start(0, 1);
         world.runFor(Duration.ofSeconds(4));
 
-        world.await(admin.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin.admin()));
 
         assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
     }
@@ -155,7 +156,7 @@ final class SuspendedTokensTest {
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
-        world.await(admin.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin.admin()));
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
@@ -178,7 +179,7 @@ final class SuspendedTokensTest {
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
-        world.await(admin.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin.admin()));
         write(world, "db0", fileToWrite(world, admin), "*");
         assertThat(outcomeFor(leaver)).isEqualTo(SERVED);
         kill(0);
@@ -197,7 +198,7 @@ final class SuspendedTokensTest {
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
 
-        world.await(connect(first).admin().recover(Catalog.SHARD));
+        world.await(ForcedRecovery.ofShard(connect(first).admin(), Catalog.SHARD));
 
         assertThat(outcomeFor(leaver)).contains("suspended");
     }

@@ -107,7 +107,7 @@ class AddedNodeTest {
         assertThat(cluster.node(3).shards().all()).hasSizeGreaterThan(1);
         cluster.kill(1, 2, 3);
         start(0);
-        cluster.await(admin.recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
         assertThat(cluster.copy(0).member(3)).isNull();
         start(3);
         start(1, 2);

@@ -112,7 +112,7 @@ class FoundingTest {
         cluster.runFor(1000);
         cluster.kill(0, 1, 2);
 
-        IntStream.range(Catalog.SHARD, 6).forEach(shard -> cluster.await(cluster.admin.recover(shard)));
+        IntStream.range(Catalog.SHARD, 6).forEach(shard -> cluster.await(ForcedRecovery.ofShard(cluster.admin, shard)));
         IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));
         cluster.start(cluster.host(6), cluster.config(6, "db6:7400", List.of("db3:7400", "db4:7400", "db5:7400")));
 

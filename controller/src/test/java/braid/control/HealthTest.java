@@ -23,7 +23,7 @@ class HealthTest {
         cluster.kill(0, 1);
         IntStream.of(0, 1).forEach(cluster::wipe);
         cluster.runFor(4_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         IntStream.of(0, 1).forEach(cluster::start);
 
         assertThreeCopies(first(cluster, ClusterStatus::healthy));

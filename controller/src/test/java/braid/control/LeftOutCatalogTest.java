@@ -20,13 +20,13 @@ class LeftOutCatalogTest {
         assertThat(cluster.copy(0).replicasOf(Catalog.SHARD)).containsExactlyInAnyOrder(0, 1, 2);
         cluster.runFor(2_000);
         cluster.kill(0, 1, 2);
-        recover(3, admin -> admin.recover(Catalog.SHARD));
+        recover(3, admin -> ForcedRecovery.ofShard(admin, Catalog.SHARD));
         cluster.kill(3, 4, 5);
         start(0, 1, 2);
         raiseRetention(0);
         cluster.kill(0, 1, 2);
         start(3, 4);
-        recover(3, admin -> admin.recover(Catalog.SHARD));
+        recover(3, admin -> ForcedRecovery.ofShard(admin, Catalog.SHARD));
         start(5);
 
         start(0, 1, 2);
@@ -40,11 +40,11 @@ class LeftOutCatalogTest {
         cluster.runFor(5_000);
         cluster.kill(0, 1, 2);
         start(2);
-        recover(2, Admin::recoverAll);
+        recover(2, ForcedRecovery::ofAll);
         long safePoint = firstSafePointOn(2);
         cluster.kill(2);
         start(1);
-        recover(1, Admin::recoverAll);
+        recover(1, ForcedRecovery::ofAll);
         assertThat(firstSafePointOn(1)).isEqualTo(safePoint);
         start(0);
         cluster.kill(0, 1);
@@ -58,7 +58,7 @@ class LeftOutCatalogTest {
         cluster.runFor(15_000);
         cluster.kill(0, 1);
         start(1);
-        recover(1, Admin::recoverAll);
+        recover(1, ForcedRecovery::ofAll);
         start(0);
 
         start(2);

@@ -107,7 +107,7 @@ class LostFactsTest {
                     .toList();
             missing.forEach(cluster::kill);
             cluster.runFor(4_000);
-            cluster.await(admin.recover(Catalog.SHARD));
+            cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
             missing.forEach(cluster::start);
             cluster.runFor(15_000);
             createFeed("lost" + round);
@@ -194,7 +194,7 @@ class LostFactsTest {
         cluster.kill(3, 4);
         IntStream.of(3, 4).forEach(cluster::wipe);
         cluster.runFor(4_000);
-        cluster.await(admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin));
         IntStream.of(3, 4).forEach(cluster::start);
         cluster.runFor(15_000);
         write("second");
@@ -212,7 +212,7 @@ class LostFactsTest {
         missFromNow();
         cluster.kill(3, 4);
         cluster.runFor(4_000);
-        cluster.await(admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin));
         cluster.runFor(1_000);
         List<Catalog.Recovery> lost = cluster.copy(1).recoveries();
         cluster.kill(1, 2, 5);
@@ -266,7 +266,7 @@ class LostFactsTest {
         cluster.start(0);
         cluster.runFor(4_000);
         try (BraidClient client = cluster.connect(0)) {
-            cluster.await(client.admin().recover(Catalog.SHARD));
+            cluster.await(ForcedRecovery.ofShard(client.admin(), Catalog.SHARD));
         }
     }
 

@@ -63,10 +63,10 @@ class LostTablesTest {
         cluster.kill(0, 1, 3, 4, 5);
         cluster.start(2);
         cluster.runFor(3_000);
-        cluster.await(cluster.admin.recover(-1));
+        cluster.await(ForcedRecovery.ofShard(cluster.admin, -1));
         IntStream.of(3, 4, 5).forEach(cluster::start);
         cluster.runFor(5_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         cluster.await(cluster.admin.createTable("newsletter", 48));
         Feed feed = cluster.await(cluster.admin.createFeed("letters", List.of("newsletter"), List.of(), 2));

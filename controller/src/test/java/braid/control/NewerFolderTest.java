@@ -102,7 +102,7 @@ class NewerFolderTest {
     void itStopsIfItsCatalogWasRecoveredAfterTheBackup() {
         cluster.kill(1, 2);
         cluster.runFor(4_000);
-        cluster.await(admin.recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
         start(1, 2);
         cluster.awaitReady();
         changeCatalog();
@@ -125,7 +125,7 @@ class NewerFolderTest {
         restore(0);
         IntStream.of(1, 2).forEach(cluster::wipe);
         start(0);
-        cluster.await(admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin));
         start(1, 2);
         start(3);
 

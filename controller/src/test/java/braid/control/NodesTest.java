@@ -223,7 +223,7 @@ class NodesTest {
         assertThat(preview.streams()).containsExactly(new Stalled("orders", List.of(2)));
         assertThat(cluster.copy(0).recoveries()).isEmpty();
 
-        CompletableFuture<Recovered> recovered = admin.recover(7);
+        CompletableFuture<Recovered> recovered = ForcedRecovery.ofShard(admin, 7);
         cluster.world.runUntil(
                 () -> requireNonNull(cluster.node(5).shards().get(7)).replica().isLeader());
         assertThat(cluster.copy(5).recoveries())
@@ -231,7 +231,7 @@ class NodesTest {
                 .containsExactly(new Catalog.Recovery(7, preview.stamp()));
         assertThat(cluster.await(recovered)).isEqualTo(preview);
 
-        IntStream.of(6, 8, 9, 10, 11).forEach(shard -> cluster.await(admin.recover(shard)));
+        IntStream.of(6, 8, 9, 10, 11).forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));
         cluster.awaitStatus(now -> now.shards().stream()
                 .allMatch(shard ->
                         shard.replicas().size() == 3 && shard.waitingFor().isEmpty()));
@@ -253,7 +253,7 @@ class NodesTest {
         cluster.start(5);
         cluster.runFor(3000);
 
-        IntStream.range(6, 12).forEach(shard -> cluster.await(admin.recover(shard)));
+        IntStream.range(6, 12).forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));
 
         assertThatThrownBy(() -> cluster.world.runUntil(() -> reader.poll() != null && reader.isFinished()))
                 .isInstanceOfSatisfying(
@@ -266,8 +266,9 @@ class NodesTest {
         cluster.runFor(3000);
 
         IntStream.range(6, 12)
-                .forEach(shard ->
-                        assertThat(cluster.await(admin.recover(shard)).stamp()).isZero());
+                .forEach(shard -> assertThat(cluster.await(ForcedRecovery.ofShard(admin, shard))
+                                .stamp())
+                        .isZero());
 
         cluster.awaitStatus(ClusterStatus::available);
         List<CompletableFuture<Saved>> doubtful = keys.stream()
@@ -287,10 +288,11 @@ class NodesTest {
         cluster.start(2);
         cluster.runFor(3000);
 
-        assertThat(cluster.await(admin.recover(Catalog.SHARD)).survivor()).isEqualTo(2);
+        assertThat(cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD)).survivor())
+                .isEqualTo(2);
 
         assertThat(cluster.refusal(admin.createTable("prices", 10))).hasMessageContaining("which ids are in use");
-        cluster.await(admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin));
         Feed next = cluster.await(admin.createTable("prices", 10));
         assertThat(next.id()).isEqualTo(3);
         cluster.awaitStatus(now -> now.shards().get(0).replicas().size() == 3

@@ -78,7 +78,7 @@ class OldRecoveriesTest {
         cluster.runFor(2_000);
         cluster.kill(2);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(0).admin().recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(cluster.connect(0).admin(), Catalog.SHARD));
         start(2);
         cluster.runFor(10_000);
 
@@ -116,7 +116,7 @@ class OldRecoveriesTest {
         load("founders", 6);
         start(0, 1, 2);
         cluster.runFor(8_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         List<String> later = writeThrough(0);
 
         start(3, 4, 5);
@@ -160,7 +160,7 @@ class OldRecoveriesTest {
         }
         start(1, 2);
         cluster.runFor(4_000);
-        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(cluster.connect(1).admin(), Catalog.SHARD));
 
         start(0);
         cluster.runFor(20_000);
@@ -174,7 +174,7 @@ class OldRecoveriesTest {
         }
         start(1, 2);
         cluster.runFor(4_000);
-        cluster.await(cluster.connect(1).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(1).admin()));
         cluster.runFor(20_000);
 
         assertThat(cluster.refusals).isEmpty();

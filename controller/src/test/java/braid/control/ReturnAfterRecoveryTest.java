@@ -21,7 +21,7 @@ class ReturnAfterRecoveryTest {
             cluster.kill(0, 1);
             cluster.runFor(4_000);
             var admin = cluster.connect(2).admin();
-            cluster.await(admin.recoverAll());
+            cluster.await(ForcedRecovery.ofAll(admin));
             cluster.await(
                     admin.previewSettings(Duration.ofDays(days), null, null).thenCompose(admin::changeSettings));
 
@@ -39,7 +39,7 @@ class ReturnAfterRecoveryTest {
         List<String> early = cluster.write("orders", "early", 100);
         cluster.kill(3, 4);
         cluster.runFor(4_000);
-        var interrupted = cluster.admin.recoverAll();
+        var interrupted = ForcedRecovery.ofAll(cluster.admin);
         cluster.world.runUntil(() -> !cluster.copy(0).all(Schema.TAKEOVER, "").isEmpty());
         cluster.kill(5);
         cluster.runFor(500);

@@ -101,7 +101,7 @@ class TwoHistoriesTest {
         cluster.kill(3, 4, 5);
         start(0, 1, 2);
         cluster.runFor(8_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         List<String> later = writeAfresh("later");
         cluster.runFor(4_000);
 
@@ -129,7 +129,7 @@ class TwoHistoriesTest {
         List<Integer> theirs = cluster.node(3).shards().replicas().shards();
         cluster.kill(3, 4, 5);
         cluster.runFor(2_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         awaitThreeCopies();
         IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
         writeAfresh("behind");
@@ -159,7 +159,7 @@ class TwoHistoriesTest {
         cluster.kill(0, 2);
         cluster.start(1);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(cluster.connect(1).admin(), Catalog.SHARD));
         cluster.kill(1);
         cluster.runFor(2_000);
         start(0, 2);
@@ -191,7 +191,7 @@ class TwoHistoriesTest {
         cluster.kill(0, 2);
         cluster.start(1);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(cluster.connect(1).admin(), Catalog.SHARD));
         cluster.kill(1);
         cluster.runFor(2_000);
         start(0, 2);
@@ -225,7 +225,7 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
         cluster.runFor(20_000);
@@ -242,7 +242,7 @@ class TwoHistoriesTest {
         Predicate<String> isTheirs = key -> theirs.contains(table.shardOf(table.partitionOf(Bytes.utf8(key))));
         cluster.kill(3, 4, 5);
         cluster.runFor(2_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         awaitThreeCopies();
         kept.addAll(writeAfresh("new").stream().filter(isTheirs.negate()).toList());
         cluster.runFor(4_000);
@@ -277,8 +277,8 @@ class TwoHistoriesTest {
         }
         cluster.runFor(4_000);
         Admin admin = cluster.connect(3).admin();
-        cluster.await(admin.recover(Catalog.SHARD));
-        theirs.forEach(shard -> cluster.await(admin.recover(shard)));
+        cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
+        theirs.forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));
         start(0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
@@ -300,7 +300,7 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.kill(0);
         cluster.runFor(2_000);
         start(1, 2);
@@ -336,7 +336,7 @@ class TwoHistoriesTest {
         }
         cluster.start(0);
         cluster.runFor(60_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.kill(0);
         start(1, 2);
         cluster.runFor(5_000);
@@ -374,7 +374,7 @@ class TwoHistoriesTest {
         List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
         cluster.start(0);
         cluster.runFor(60_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.kill(0);
         start(1, 2);
         cluster.runFor(5_000);
@@ -399,7 +399,7 @@ class TwoHistoriesTest {
         begin(3);
         cluster.kill(1, 2);
         cluster.runFor(5_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.host(1).setClockOffset(Duration.ofHours(-1));
         start(1, 2);
         cluster.world.runUntil(() -> !cluster.host(1).disk().list("clock-lag").isEmpty());
@@ -413,7 +413,7 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(15_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.host(1).setClockOffset(Duration.ofSeconds(-2));
         start(1, 2);
         cluster.runFor(20_000);
@@ -432,7 +432,7 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(10_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
         cluster.runFor(20_000);
@@ -450,7 +450,7 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(5_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         cluster.host(2).setClockOffset(Duration.ofHours(1));
         start(2, 1);
@@ -465,7 +465,7 @@ class TwoHistoriesTest {
         begin(3);
         cluster.kill(1, 2);
         cluster.runFor(5_000);
-        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
         start(1, 2);
@@ -483,7 +483,7 @@ class TwoHistoriesTest {
             cluster.world.network().cut("db" + node / 3, "client");
         }
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(3).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(3).admin()));
         cluster.runFor(3_000);
 
         cluster.world.network().heal();
@@ -505,7 +505,7 @@ class TwoHistoriesTest {
             cluster.runFor(millisApart);
         }
         cluster.runFor(5_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         assertThat(cluster.readAll("orders")).containsAll(moved);
     }
@@ -516,7 +516,7 @@ class TwoHistoriesTest {
 
         start(6, 7);
         cluster.runFor(5_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         assertThat(cluster.readAll("orders")).containsAll(moved);
     }
@@ -524,7 +524,7 @@ class TwoHistoriesTest {
     @Test
     void replicasThatNoRecoveryKnewOfAreKeptUntilAnOperatorGivesThemUp() {
         recoverCatalogThatMissedAMove();
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         cluster.start(6);
         cluster.world.runUntil(() -> cluster.refusals.containsKey("db6"));
@@ -544,13 +544,13 @@ class TwoHistoriesTest {
         begin(3);
         cluster.kill(0, 1);
         cluster.runFor(2_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         cluster.await(cluster.admin.createTable("payroll", 48));
         cluster.await(cluster.connect(2).writer().put("payroll", "salary", "v"));
         cluster.kill(2);
         cluster.start(1);
         cluster.runFor(3_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         cluster.await(cluster.admin.createTable("newsletter", 48));
         cluster.start(2);
         cluster.world.runUntil(() -> cluster.refusals.containsKey("db2"));
@@ -559,7 +559,7 @@ class TwoHistoriesTest {
         cluster.start(2);
         cluster.runFor(3_000);
 
-        assertThat(cluster.refusal(cluster.admin.recoverAll())).hasMessageContaining("newer tables");
+        assertThat(cluster.refusal(ForcedRecovery.ofAll(cluster.admin))).hasMessageContaining("newer tables");
     }
 
     @Test
@@ -569,7 +569,7 @@ class TwoHistoriesTest {
         cluster.start(2);
         cluster.runFor(15_000);
 
-        cluster.await(cluster.connect(2).admin().recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(2).admin()));
 
         assertThat(cluster.readAll("orders")).containsAll(moved);
     }
@@ -736,13 +736,13 @@ class TwoHistoriesTest {
         cluster.kill(0, 1);
         cluster.host(2).setClockOffset(firstClockAhead);
         cluster.runFor(2_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         writeAfresh("given-up");
         cluster.kill(2);
         cluster.host(2).setClockOffset(Duration.ZERO);
         cluster.start(1);
         cluster.runFor(3_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         cluster.wipe(0);
         start(0, 3);
         awaitThreeCopies();
@@ -753,7 +753,7 @@ class TwoHistoriesTest {
         begin(6);
         cluster.kill(0, 1, 2);
         cluster.runFor(2_000);
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         awaitThreeCopies();
         kept.retainAll(cluster.readAll("orders"));
         kept.addAll(writeAfresh("new"));
@@ -764,7 +764,7 @@ class TwoHistoriesTest {
         cluster.kill(0, 1, 6, 7, 8);
         cluster.start(2);
         cluster.runFor(3_000);
-        cluster.await(cluster.admin.recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(cluster.admin, Catalog.SHARD));
         return moved;
     }
 

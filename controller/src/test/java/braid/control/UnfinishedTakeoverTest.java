@@ -40,7 +40,7 @@ class UnfinishedTakeoverTest {
                 forward.accept(envelope, 0);
             }
         });
-        var unfinished = cluster.admin.recoverAll();
+        var unfinished = ForcedRecovery.ofAll(cluster.admin);
         cluster.world.runUntil(
                 () -> cluster.node(5).shards().replicas().status(shard).inTouch());
         cluster.await(put(2));
@@ -74,7 +74,7 @@ class UnfinishedTakeoverTest {
                 .isGreaterThan(Stamps.NONE)
                 .isEqualTo(cluster.copy(0).recoveries().get(0).stamp());
 
-        cluster.await(cluster.admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
         cluster.await(put(3));
         cluster.start(5);
         cluster.runFor(10_000);

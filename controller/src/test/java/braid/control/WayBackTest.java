@@ -44,7 +44,7 @@ class WayBackTest {
         }
         restart(0, 1);
 
-        assertThat(cluster.refusal(admin(0).recover(Catalog.SHARD)))
+        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
                 .hasMessageContainingAll("payments", "Two histories");
 
         goBackWholly();
@@ -57,7 +57,7 @@ class WayBackTest {
         leaveFile("accept-recovery", 0, 1);
         restart(0, 1);
 
-        cluster.await(admin(0).recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin(0)));
 
         assertThat(cluster.readAll("orders")).hasSize(101);
     }
@@ -82,9 +82,9 @@ class WayBackTest {
         leaveFile("go-back", 1, 2);
         restart(1, 2);
 
-        assertThat(cluster.refusal(admin(1).recover(0))).hasMessageContaining("newer tables");
-        cluster.await(admin(1).recover(Catalog.SHARD));
-        assertThat(cluster.refusal(admin(1).recover(0))).hasMessageContaining("newer tables");
+        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(1), 0))).hasMessageContaining("newer tables");
+        cluster.await(ForcedRecovery.ofShard(admin(1), Catalog.SHARD));
+        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(1), 0))).hasMessageContaining("newer tables");
     }
 
     @Test
@@ -102,7 +102,7 @@ class WayBackTest {
         leaveFile("go-back", 0, 1);
         restart(0, 1);
 
-        cluster.await(admin(0).recover(Catalog.SHARD));
+        cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));
 
         assertThat(cluster.await(cluster.connect(0).call(new Diagnose())).findings())
                 .anyMatch(
@@ -119,8 +119,9 @@ class WayBackTest {
         leaveFile("go-back", 0, 1);
         restart(0, 1);
 
-        cluster.await(admin(0).recover(Catalog.SHARD));
-        IntStream.range(0, cluster.copy(0).shards()).forEach(shard -> cluster.await(admin(0).recover(shard)));
+        cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));
+        IntStream.range(0, cluster.copy(0).shards())
+                .forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin(0), shard)));
 
         assertThat(cluster.await(cluster.connect(0).groups().checkpoints("team", "orders", null)))
                 .extracting(Cursor::position)
@@ -152,7 +153,7 @@ class WayBackTest {
         cluster.runFor(11_000);
         cluster.kill(0, 1);
         restart(2);
-        cluster.await(admin(2).recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin(2)));
         cluster.await(cluster.connect(2).writer().put("orders", "since", "v"));
         cluster.kill(2);
         restart(0, 1);

@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Admin;
 import braid.kafka.StockProducer.Library;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,8 +64,9 @@ class ProducerRecoveryTest {
         }
         NODES.forEach(cluster.nodes::start);
         if (byForce) {
-            cluster.braid.await(cluster.braid.admin().recover(-1));
-            cluster.braid.await(cluster.braid.admin().recover(0));
+            Admin admin = cluster.braid.admin();
+            cluster.braid.await(admin.previewRecovery(-1).thenCompose(admin::recover));
+            cluster.braid.await(admin.previewRecovery(0).thenCompose(admin::recover));
         }
         cluster.braid.await(cluster.braid.admin().awaitReady());
     }

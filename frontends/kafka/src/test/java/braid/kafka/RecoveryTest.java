@@ -5,6 +5,7 @@ import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Admin;
 import braid.model.BraidException;
 import braid.protocol.Numbering;
 import braid.server.MovedFolder;
@@ -165,8 +166,9 @@ class RecoveryTest {
         cluster.nodes.wipeDisk(1);
         cluster.nodes.wipeDisk(2);
         List.of(0, 1, 2).forEach(cluster.nodes::start);
-        cluster.braid.await(cluster.braid.admin().recover(-1));
-        cluster.braid.await(cluster.braid.admin().recover(0));
+        Admin admin = cluster.braid.admin();
+        cluster.braid.await(admin.previewRecovery(-1).thenCompose(admin::recover));
+        cluster.braid.await(admin.previewRecovery(0).thenCompose(admin::recover));
         cluster.braid.await(cluster.braid.admin().awaitReady());
     }
 

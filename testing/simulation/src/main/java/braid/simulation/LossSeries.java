@@ -168,7 +168,7 @@ final class LossSeries {
                         .filter(SimNode::isRunning)
                         .map(SimNode::name)
                         .toList());
-        world.await(newClient().admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(newClient().admin()));
         acceptLoss();
     }
 

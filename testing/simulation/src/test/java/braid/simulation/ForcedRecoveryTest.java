@@ -36,7 +36,7 @@ class ForcedRecoveryTest extends Story {
         network.heal();
         pass(3);
 
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         List<String> later = put(key, "later");
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(stream().from(Start.after(unsafe))));
         assertThat(read(stream().from(Start.after(safe))))
@@ -71,7 +71,7 @@ class ForcedRecoveryTest extends Story {
         pass(3);
 
         Replica replica = SimCluster.shardOn(survivor, 1).replica();
-        CompletableFuture<?> recovered = cluster.operator.admin().recover(1);
+        CompletableFuture<?> recovered = ForcedRecovery.ofShard(cluster.operator.admin(), 1);
         world.runUntil(() -> replica.members().voters().size() == 1);
         survivor.host.disk().setStalled(true);
         pass(1);

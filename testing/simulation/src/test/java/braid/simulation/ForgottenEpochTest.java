@@ -27,7 +27,7 @@ class ForgottenEpochTest extends Story {
         others.forEach(node -> node.host.crash());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
         others.forEach(SimNode::restart);
         awaitHealth();
 

@@ -41,7 +41,7 @@ class IdleAfterRecoveryTest extends Story {
         pass(3);
         for (int lost = -1; lost < 2; lost++) {
             if (cluster.leaderOf(lost).isEmpty()) {
-                world.await(cluster.operator.admin().recover(lost));
+                world.await(ForcedRecovery.ofShard(cluster.operator.admin(), lost));
             }
         }
         others.forEach(SimNode::restart);

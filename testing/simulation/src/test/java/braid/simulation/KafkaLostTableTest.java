@@ -36,10 +36,10 @@ class KafkaLostTableTest extends Story {
         IntStream.of(3, 4, 5).forEach(id -> network.isolate(node(id).name()));
         node(2).restart();
         pass(3);
-        world.await(admin.recover(Catalog.SHARD));
+        world.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
         network.heal();
         pass(5);
-        world.await(admin.recoverAll());
+        world.await(ForcedRecovery.ofAll(admin));
         world.await(admin.createTable("newsletter", 4, "", 1));
         world.await(admin.createTable("payroll", 4, "", 1));
 

@@ -372,7 +372,7 @@ class KafkaProducersTest {
         holdBackPartsForShardOne();
         intake.forEach(SimNode::restart);
         world.runFor(Duration.ofSeconds(3));
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         world.await(frontend.writer().put("orders", keyIn(1), "newer"));
         world.network().intercept(null);
         world.runFor(Duration.ofSeconds(5));
@@ -535,9 +535,9 @@ class KafkaProducersTest {
         world.network().heal();
         world.runFor(Duration.ofSeconds(3));
         if (withCatalog) {
-            world.await(cluster.operator.admin().recover(-1));
+            world.await(ForcedRecovery.ofShard(cluster.operator.admin(), -1));
         }
-        world.await(cluster.operator.admin().recover(shard));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), shard));
         world.runFor(Duration.ofSeconds(3));
     }
 

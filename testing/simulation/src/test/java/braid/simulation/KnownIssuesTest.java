@@ -66,7 +66,7 @@ class KnownIssuesTest extends Story {
         assertThat(SimHttp.errorIn(worker.commit(worker.readBeforeAnOutage(true))))
                 .isEqualTo(ErrorCode.FENCED);
         String read = worker.join("1h") + "&until_now=true";
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         pass(1);
 
         assertThat(SimHttp.errorIn(worker.call(read, ""))).as(SYMPTOM).isNotNull();
@@ -326,7 +326,8 @@ class KnownIssuesTest extends Story {
         cluster.nodes.forEach(node -> node.host.crash());
         node(2).restart();
         pass(5);
-        world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
         assertThat(read(ReadOptions.feed("changes").untilNow())).hasSize(1);
 
         List<Throwable> stops = new ArrayList<>();
@@ -461,7 +462,8 @@ class KnownIssuesTest extends Story {
         node(2).setClockOffset(Duration.ofHours(1));
         node(2).restart();
         pass(5);
-        world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
         node(2).host.kill();
         givenUp.forEach(SimNode::restart);
         pass(5);

@@ -119,7 +119,7 @@ final class LostBatchesTest extends Story {
         network.blackHoleConnections(survivor.name());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recover(shard));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), shard));
         pass(2);
     }
 

@@ -249,7 +249,7 @@ final class LostGroupsTest extends Story {
     private void loseAllOfShardOne() {
         cluster.replicasOf(1).forEach(node -> node.host.crash());
         pass(3);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
     }
 
     private void recoverFrom(SimNode survivor) {
@@ -257,7 +257,7 @@ final class LostGroupsTest extends Story {
         network.blackHoleConnections(survivor.name());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
     }
 
     private void put(int shard, String value) {

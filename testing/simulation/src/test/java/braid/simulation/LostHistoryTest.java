@@ -424,7 +424,7 @@ class LostHistoryTest extends Story {
         cluster.nodes.forEach(node -> network.blackHoleConnections(node.name()));
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
     }
 
     private BraidClient newClient() {

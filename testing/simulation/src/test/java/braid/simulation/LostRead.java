@@ -52,7 +52,7 @@ final class LostRead {
 
     void recover() {
         story.pass(3);
-        story.world.await(story.cluster.operator.admin().recover(1));
+        story.world.await(ForcedRecovery.ofShard(story.cluster.operator.admin(), 1));
         story.pass(1);
     }
 

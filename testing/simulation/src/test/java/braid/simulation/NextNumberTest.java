@@ -69,7 +69,7 @@ final class NextNumberTest extends Story {
         network.blackHoleConnections(survivor.name());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
     }
 
     private String line(String value) {

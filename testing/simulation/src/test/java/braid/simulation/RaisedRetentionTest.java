@@ -90,7 +90,7 @@ class RaisedRetentionTest extends Story {
         catalogs.forEach(node -> network.blackHoleConnections(node.name()));
         pass(5);
 
-        world.await(cluster.operator.admin().recover(-1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), -1));
 
         assertKeptUntilTheRetentionIsGiven();
     }

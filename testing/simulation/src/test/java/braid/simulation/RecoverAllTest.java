@@ -69,7 +69,7 @@ class RecoverAllTest extends Story {
                 .build()
                 .admin();
 
-        assertRefused(ErrorCode.CONFLICT, () -> world.await(beside.recoverAll()));
+        assertRefused(ErrorCode.CONFLICT, () -> world.await(ForcedRecovery.ofAll(beside)));
         put(10);
         network.heal();
         assertAllIsKept();
@@ -82,7 +82,7 @@ class RecoverAllTest extends Story {
         put(3);
         pass(1);
         loseAllPowerAndNode(leaderOf(0).id());
-        world.await(admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(admin()));
 
         Offset end = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.LATEST, 0)));
         assertThat(Numbering.of(end).positionOf(3)).isEqualTo(3);
@@ -208,7 +208,7 @@ class RecoverAllTest extends Story {
     @Test
     void aSurvivorFinishesWhatIsRecordedThoughTheOperatorHasGone() {
         SimNode survivor = loseTwoOfShardOne();
-        var unused = admin().recover(1);
+        var unused = ForcedRecovery.ofShard(admin(), 1);
         world.runUntil(() -> !node(0).node().context().catalog().recoveries().isEmpty());
         survivor.host.crash();
         cluster.operatorHost.pause();
@@ -233,7 +233,7 @@ class RecoverAllTest extends Story {
     void aShardDoesNotGrowUntilTheCatalogKnowsThatItsTakeoverIsSaved() {
         SimNode survivor = loseTwoOfShardOne();
         network.intercept(dropping("TakenOver"));
-        var unused = admin().recover(1);
+        var unused = ForcedRecovery.ofShard(admin(), 1);
         pass(4);
 
         assertThat(SimCluster.shardOn(survivor, 1).replica().members().all()).containsExactly(survivor.id());

@@ -146,7 +146,7 @@ final class RepeatedCountsTest extends Story {
     private void recoverAll() {
         pass(4);
         try (BraidClient client = cluster.client(cluster.newHost("operator"))) {
-            world.await(client.admin().recoverAll());
+            world.await(ForcedRecovery.ofAll(client.admin()));
         }
     }
 

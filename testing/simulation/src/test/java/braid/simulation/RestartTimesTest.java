@@ -122,7 +122,8 @@ final class RestartTimesTest extends Story {
         node(0).host.crash();
         node(1).host.crash();
         pass(4);
-        world.await(cluster.client(cluster.newHost("admin")).admin().recoverAll());
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
         pass(2);
         Instant back = stopAllForAMinute();
         AtomicBoolean hasAsked = new AtomicBoolean();

@@ -87,7 +87,7 @@ final class RestoreTest extends Story {
             node(id).host.disk().wipe();
         }
         pass(4);
-        world.await(cluster.operator.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
         cluster.nodes.forEach(SimNode::startIfDown);
         awaitHealth();
         long lost = put(20);
@@ -202,7 +202,7 @@ final class RestoreTest extends Story {
         }
         pass(4);
 
-        world.await(cluster.operator.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
         put(50);
 
         assertUnsafe(lost);

@@ -84,7 +84,7 @@ final class UnknownProducersTest extends Story {
         network.blackHoleConnections(survivor.name());
         network.heal();
         pass(3);
-        world.await(cluster.operator.admin().recoverAll());
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
     }
 
     private long nowMillis() {

@@ -98,7 +98,7 @@ final class WorkersErrorsTest extends Story {
     @ValueSource(booleans = {false, true})
     void aWorkerWhoseSessionHasEndedIsToldIfItsPageWasLost(boolean isLost) {
         JsonNode page = worker.readBeforeAnOutage(isLost);
-        world.await(cluster.operator.admin().recover(1));
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         pass(1);
 
         assertThat(SimHttp.errorIn(worker.commit(page))).isEqualTo(isLost ? ErrorCode.CURSOR_UNSAFE : ErrorCode.FENCED);

@@ -116,8 +116,9 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             if (atOnce && isStuck != recovered.contains(shard.shard())) {
                 scene.trouble("loss", "one command recovered " + recovered + ", which is wrong for " + shard);
             } else if (!atOnce && isStuck) {
-                long keptUntil =
-                        keptUntil(scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard()))));
+                Recovered step =
+                        scene.retrying("preview", () -> faults.ask(admin -> admin.previewRecovery(shard.shard())));
+                long keptUntil = keptUntil(scene.retrying("recover", () -> faults.ask(admin -> admin.recover(step))));
                 scene.step("recovered shard %d, kept until %.1f s"
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);

@@ -43,7 +43,7 @@ record Recovery(Recorder recorder, LocalCluster cluster) {
         try (BraidClient client = login.connect(cluster.address(survivor), Probe.TIMEOUT)) {
             Admin admin = client.admin();
             for (ShardStatus shard : client.await(admin.status()).shards()) {
-                client.await(admin.recover(shard.shard()));
+                client.await(admin.previewRecovery(shard.shard()).thenCompose(admin::recover));
             }
             boolean suspended = Scene.await(Probe.TIMEOUT, () -> SuspendedTokens.acceptIn(cluster));
             expect("whether tokens are suspended", "true", String.valueOf(suspended));
