@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.peer.PeerProtocol.ExpectProducer;
@@ -14,12 +15,21 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
+import braid.protocol.KafkaProtocol.ShardCopies;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.topic.TopicProtocol.BrokerState;
 import braid.topic.TopicProtocol.GetBroker;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Says where Kafka clients are sent. Each client and each section has its own order of nodes, and gets the first that
@@ -31,11 +41,13 @@ import java.util.concurrent.CompletableFuture;
 final class BrokerSearch {
     private final NodeContext context;
     private final Reach reach;
+    private final Shards shards;
     private final Broker self;
 
-    BrokerSearch(NodeContext context, Reach reach) {
+    BrokerSearch(NodeContext context, Reach reach, Shards shards) {
         this.context = context;
         this.reach = reach;
+        this.shards = shards;
         this.self = new Broker(context.self(), context.config().kafka());
     }
 
@@ -52,44 +64,83 @@ final class BrokerSearch {
         for (int shard = 0; shard < catalog.shards(); shard += KafkaProtocol.sectionSize(catalog.shards())) {
             sections.add(firstOf(catalog.replicasOf(shard)));
         }
-        return Futures.all(sections)
-                .thenCombine(
-                        request.client() == 0 ? completedFuture(self) : leaderFor(request.client()),
-                        (found, own) -> new Brokers(catalog.cluster(), found, catalog.retentionMillis(), own));
+        List<Integer> nodes = request.client() == 0 ? List.of() : orderFor(request.client());
+        return Futures.all(nodes.stream()
+                        .map(node -> askAnyWay(new GetBroker(node, request.client()), nodes))
+                        .toList())
+                .thenCompose(states -> Futures.all(sections)
+                        .thenCombine(
+                                leaderFor(request.client(), states),
+                                (coordinators, leader) -> describe(coordinators, leader, states)));
     }
 
-    /** Returns a node's frontend, with no address if it cannot serve, or refuses if the node is not heard. */
-    CompletableFuture<Broker> ask(GetBroker request) {
+    /** Returns what a node says of itself, or refuses if the node is not heard. */
+    CompletableFuture<BrokerState> ask(GetBroker request) {
         if (request.node() == self.node()) {
-            return completedFuture(describeSelf(request.producer()));
+            return completedFuture(describeSelf(request.client()));
         }
         return context.peers().isReachable(request.node())
                 ? context.peers().call(request.node(), request)
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + request.node() + " is unreachable.");
     }
 
-    private Broker describeSelf(long producer) {
-        boolean serves =
-                reach.trouble().isEmpty() && (producer == 0 || reach.producers().includes(producer));
-        return serves ? self : new Broker(self.node(), "");
+    private BrokerState describeSelf(long client) {
+        Broker broker = reach.trouble().isEmpty() ? self : new Broker(self.node(), "");
+        if (client == 0) {
+            return new BrokerState(broker, false, List.of());
+        }
+        List<Integer> inSync = shards.all().stream()
+                .filter(shard -> shard.replica().isTrusted() && shard.replica().isInTouch())
+                .map(Shard::id)
+                .toList();
+        return new BrokerState(broker, reach.producers().includes(client), inSync);
     }
 
-    private CompletableFuture<Broker> leaderFor(long client) {
-        List<Integer> nodes = orderFor(client);
-        return Futures.all(nodes.stream()
-                        .map(node -> askAnyWay(new GetBroker(node, client), nodes))
-                        .toList())
-                .thenApply(answers -> answers.stream()
-                        .filter(home -> !home.address().isEmpty())
-                        .toList())
-                .thenCompose(homes -> switch (homes.size()) {
-                    case 0 -> firstOf(nodes);
-                    case 1 -> completedFuture(homes.get(0));
-                    default ->
-                        context.peers()
-                                .call(homes.get(0).node(), new ExpectProducer(client))
-                                .handle((told, silent) -> homes.get(0));
-                });
+    private Brokers describe(List<Broker> coordinators, Broker leader, List<BrokerState> states) {
+        Catalog catalog = context.catalog();
+        ClusterSettings settings = catalog.settings();
+        return new Brokers(
+                catalog.cluster(),
+                coordinators,
+                catalog.retentionMillis(),
+                settings != null && settings.limitsSize(),
+                leader,
+                states.stream()
+                        .filter(BrokerState::serves)
+                        .map(BrokerState::broker)
+                        .toList(),
+                states.isEmpty() ? List.of() : copiesOfShards(states));
+    }
+
+    private List<ShardCopies> copiesOfShards(List<BrokerState> states) {
+        Map<Integer, Set<Integer>> inSyncAt = new HashMap<>();
+        states.forEach(state -> inSyncAt.put(state.broker().node(), new HashSet<>(state.shardsInSync())));
+        return IntStream.range(0, context.catalog().shards())
+                .mapToObj(shard -> {
+                    List<Integer> nodes = context.catalog().replicasOf(shard);
+                    return new ShardCopies(
+                            nodes,
+                            nodes.stream()
+                                    .filter(node -> inSyncAt.getOrDefault(node, Set.of())
+                                            .contains(shard))
+                                    .toList());
+                })
+                .toList();
+    }
+
+    /** Takes the nodes in the client's order. */
+    private CompletableFuture<Broker> leaderFor(long client, List<BrokerState> states) {
+        List<BrokerState> serving = states.stream().filter(BrokerState::serves).toList();
+        List<BrokerState> homes =
+                serving.stream().filter(BrokerState::hasClient).toList();
+        Broker leader = serving.isEmpty()
+                ? self
+                : (homes.isEmpty() ? serving : homes).get(0).broker();
+        return homes.size() > 1
+                ? context.peers()
+                        .call(leader.node(), new ExpectProducer(client))
+                        .handle((told, silent) -> leader)
+                : completedFuture(leader);
     }
 
     /** Rendezvous hashing. A node that is leaving comes last. */
@@ -110,22 +161,22 @@ final class BrokerSearch {
             return completedFuture(self);
         }
         return askAnyWay(new GetBroker(nodes.get(place)), nodes)
-                .thenCompose(found -> found.address().isEmpty() ? firstOf(nodes, place + 1) : completedFuture(found));
+                .thenCompose(found -> found.serves() ? completedFuture(found.broker()) : firstOf(nodes, place + 1));
     }
 
-    private CompletableFuture<Broker> askAnyWay(GetBroker request, List<Integer> nodes) {
+    private CompletableFuture<BrokerState> askAnyWay(GetBroker request, List<Integer> nodes) {
         return ask(request)
                 .exceptionallyCompose(silent -> askThroughAnother(request, nodes))
-                .exceptionally(silent -> new Broker(request.node(), ""));
+                .exceptionally(silent -> BrokerState.ofSilent(request.node()));
     }
 
     /** Two nodes that are cut only from each other must not name different coordinators for as long as that lasts. */
-    private CompletableFuture<Broker> askThroughAnother(GetBroker request, List<Integer> nodes) {
+    private CompletableFuture<BrokerState> askThroughAnother(GetBroker request, List<Integer> nodes) {
         return nodes.stream()
                 .filter(node -> node != self.node() && node != request.node())
                 .filter(context.peers()::isReachable)
                 .findFirst()
                 .map(witness -> context.peers().call(witness, request))
-                .orElse(completedFuture(new Broker(request.node(), "")));
+                .orElse(completedFuture(BrokerState.ofSilent(request.node())));
     }
 }

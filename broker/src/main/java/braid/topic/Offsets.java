@@ -112,6 +112,7 @@ final class Offsets {
     private CompletableFuture<Offset> find(FindOffset request, int firstEra, List<Recovery> recoveries) {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> lastingEarliest();
+            case FIRST_KEPT -> earliestUnlessAt(request.given());
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
@@ -147,6 +148,13 @@ final class Offsets {
 
     private CompletableFuture<Point> earliest() {
         return atHighest((shard, set) -> leaders.call(new Earliest(shard, set)));
+    }
+
+    /** Spares the count, which reads history files, if nothing has been trimmed since the caller last asked. */
+    private CompletableFuture<Point> earliestUnlessAt(long knownStamp) {
+        return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
+                .thenApply(stamps -> stamps.max().orElse(Stamps.NONE))
+                .thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */

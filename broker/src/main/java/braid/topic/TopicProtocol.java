@@ -17,13 +17,30 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362 and 366. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366 and 540. */
 public final class TopicProtocol implements Vocabulary.Protocol {
-    /** Asks a node for its own frontend, or to ask another. With a {@code producer}, only if that client writes through it. */
+    /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
-    public record GetBroker(int node, long producer) implements Request<Broker> {
+    public record GetBroker(int node, long client) implements Request<BrokerState> {
         public GetBroker(int node) {
             this(node, 0);
+        }
+    }
+
+    /**
+     * A node's frontend, with no address if it cannot serve.
+     *
+     * @param hasClient whether the named client writes through this node
+     * @param shardsInSync the shards whose replica here is trusted and in touch with a leader, if a client was named
+     */
+    @Tag(540)
+    public record BrokerState(Broker broker, boolean hasClient, List<Integer> shardsInSync) implements Message {
+        static BrokerState ofSilent(int node) {
+            return new BrokerState(new Broker(node, ""), false, List.of());
+        }
+
+        boolean serves() {
+            return !broker.address().isEmpty();
         }
     }
 

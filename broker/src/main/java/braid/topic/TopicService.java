@@ -58,7 +58,7 @@ public final class TopicService implements Shards.Observer {
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 
-        BrokerSearch brokers = new BrokerSearch(context, reach);
+        BrokerSearch brokers = new BrokerSearch(context, reach, shards);
         context.dispatcher().serve(GetBroker.class, (link, get) -> brokers.ask(get));
         context.dispatcher().serve(FindBrokers.class, (link, find) -> brokers.find(find));
         EraStarts eraStarts = new EraStarts(context.catalog());

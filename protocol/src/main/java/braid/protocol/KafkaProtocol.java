@@ -52,10 +52,22 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * The coordinator of each section, and the retention: {@code Long.MAX_VALUE} if none.
      *
      * @param leader the node that has every partition for this client, which thus needs one connection and request
+     * @param serving every node that serves Kafka clients now; empty unless a client was named
+     * @param copies those of each shard; empty unless a client was named
      */
     @Tag(211)
-    public record Brokers(long cluster, List<Broker> bySection, long retentionMillis, Broker leader)
+    public record Brokers(
+            long cluster,
+            List<Broker> bySection,
+            long retentionMillis,
+            boolean hasSizeLimit,
+            Broker leader,
+            List<Broker> serving,
+            List<ShardCopies> copies)
             implements Message {}
+
+    /** The nodes that hold a shard, and those of them whose replica is trusted and in touch with a leader. */
+    public record ShardCopies(List<Integer> nodes, List<Integer> inSync) {}
 
     /** A node, and the address of its Kafka frontend, or empty if it has none. */
     @Tag(212)
@@ -80,7 +92,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** Like {@link #TIME}, but by the timestamps that Kafka consumers see. Changes of the same stamp may come first. */
         TIMESTAMP,
         /** Like {@link #TIME}, but for a millisecond that was taken from a stamp, which may lead the clocks. */
-        STAMP_TIME
+        STAMP_TIME,
+        /** The first change from which nothing has been trimmed, or {@link Offset#NONE} if that is still at the given stamp. */
+        FIRST_KEPT
     }
 
     /** Looks for a point in a stream of a feed's first layout. */
