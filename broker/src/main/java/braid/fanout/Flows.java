@@ -10,6 +10,7 @@ import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
 import braid.peer.NodeContext;
+import braid.shard.LossJudge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ final class Flows {
     }
 
     final PageDispatcher dispatcher;
-    final CursorCheck check;
+    final LossJudge judge;
     final Openings openings;
 
     private final NodeContext context;
@@ -76,7 +77,7 @@ final class Flows {
         this.context = context;
         this.sources = sources;
         this.dispatcher = new PageDispatcher(context);
-        this.check = new CursorCheck(context.catalog(), context.leaders());
+        this.judge = new LossJudge(context.catalog(), context.leaders());
         context.loop().every(SWEEP_MICROS, this::sweep);
         context.counters().add("flows", all::size);
         context.counters()

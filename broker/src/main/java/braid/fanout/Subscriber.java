@@ -150,7 +150,7 @@ final class Subscriber extends OutgoingSubscription {
         if (checked) {
             asking = null;
         } else if (asking == null) {
-            CompletableFuture<Void> answer = flows.check.confirm(topic.view(), position, lineage);
+            CompletableFuture<Void> answer = flows.judge.confirm(topic.view(), position, lineage);
             asking = answer;
             Futures.whenDone(flows.loop(), answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
             return false;

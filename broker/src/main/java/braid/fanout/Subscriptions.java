@@ -108,7 +108,7 @@ public final class Subscriptions {
         return context.catalog()
                 .requireFeed(request.feed())
                 .thenCompose(feed -> feed.identity() == request.cursor().feedIdentity()
-                        ? flows.check.confirmAll(List.of(request.cursor()))
+                        ? flows.judge.confirmAll(List.of(request.cursor()))
                         : Futures.refused(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed."))
                 .thenApply(sound -> new Done());
     }
@@ -153,7 +153,7 @@ public final class Subscriptions {
         if (request.after().stamp() < Stamps.NONE || request.lineage().earliestAt() < Stamps.NONE) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
         }
-        flows.check.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
+        flows.judge.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }
 
     private void sendReadersAwayIfSlow() {

@@ -4,12 +4,11 @@ import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
-import braid.fanout.CursorCheck;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
-import braid.model.Lineage;
+import braid.model.LogPoint;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
@@ -18,6 +17,7 @@ import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
+import braid.shard.LossJudge;
 import braid.shard.Shard;
 import java.util.List;
 import java.util.Objects;
@@ -29,11 +29,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Losses {
     private final Catalog catalog;
-    private final CursorCheck cursors;
+    private final LossJudge judge;
 
     Losses(NodeContext context) {
         this.catalog = context.catalog();
-        this.cursors = new CursorCheck(catalog, context.leaders());
+        this.judge = new LossJudge(catalog, context.leaders());
     }
 
     static LogEnd logEndOf(Shard shard) {
@@ -63,7 +63,7 @@ final class Losses {
 
     CompletableFuture<Void> check(List<Cursor> given) {
         require(given.size() <= Limits.STREAMS, "At most %d cursors can be given.", Limits.STREAMS);
-        return cursors.confirmAll(given);
+        return judge.confirmAll(given);
     }
 
     /** Fails with {@code CURSOR_UNSAFE} for such a worker. It asks nobody while there is no sign of a loss. */
@@ -132,8 +132,7 @@ final class Losses {
                 .handle((fresh, down) -> down == null)
                 .thenCombine(shard.close(Stamps.NONE), (fresh, closed) -> {
                     boolean isLost = logEnd != null
-                            && (logEnd.stamp() > closed
-                                    || Lineage.conflict(shard.marks().epochAt(logEnd.stamp()), logEnd.epoch())
+                            && (!LossJudge.has(shard, new LogPoint(logEnd.stamp(), logEnd.epoch()), catalog)
                                     || (fresh && catalog.recoveriesThrough(joined.checksum()) < 0));
                     if (isLost) {
                         throw workerIsUnsafe();

@@ -3,7 +3,6 @@ package braid.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
-import braid.fanout.CursorCheck;
 import braid.link.Futures;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -15,6 +14,7 @@ import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.Numbering;
+import braid.shard.LossJudge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ final class LostCheckpoints {
 
     private final NodeContext context;
     private final Catalog catalog;
-    private final CursorCheck check;
+    private final LossJudge judge;
     private final int recoveries;
     private final Answers<Cursor, Boolean> unsafe;
     private final Answers<Partition, Numbering> numberings;
@@ -57,7 +57,7 @@ final class LostCheckpoints {
     LostCheckpoints(NodeContext context, @Nullable LostCheckpoints previous) {
         this.context = context;
         this.catalog = context.catalog();
-        this.check = new CursorCheck(catalog, context.leaders());
+        this.judge = previous != null ? previous.judge : new LossJudge(catalog, context.leaders());
         this.recoveries = catalog.recoveries().size();
         LostCheckpoints last = previous != null && previous.recoveries == recoveries ? previous : null;
         long most = context.host().heapBytes() / HEAP_BYTES_AN_ANSWER;
@@ -99,10 +99,6 @@ final class LostCheckpoints {
     }
 
     private CompletableFuture<Boolean> ask(Cursor cursor) {
-        return check.confirmAll(List.of(cursor))
-                .thenApply(sound -> false)
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
-                        ? completedFuture(true)
-                        : CompletableFuture.failedFuture(failure));
+        return judge.survived(cursor).thenApply(survived -> !survived);
     }
 }

@@ -210,7 +210,7 @@ public final class Shards {
                 requireDiskSpace(shard, batch);
                 shard.requireRoom();
                 leading.dateCheck.requireDated(shard);
-                Lineages.requireCurrent(batch, shard.eraStart(), context.catalog());
+                LossJudge.requireCurrent(batch, shard.eraStart(), context.catalog());
                 Admission.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {
@@ -285,7 +285,7 @@ public final class Shards {
                 (shard, read) -> shard.close(Stamps.NONE)
                         .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
         serve(Count.class, Shards::count);
-        Lineages.serve(this, context.catalog());
+        LossJudge.serve(this, context.catalog());
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {

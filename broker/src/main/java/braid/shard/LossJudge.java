@@ -1,0 +1,315 @@
+package braid.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.HandOffIndexes;
+import braid.catalog.Schema;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Lineage;
+import braid.model.LogPoint;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.Leaders;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.SessionOpened;
+import braid.shard.ShardProtocol.ClosePast;
+import braid.shard.ShardProtocol.Epoch;
+import braid.shard.ShardProtocol.ReadEpoch;
+import braid.shard.ShardProtocol.ReadSessionStart;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Says whether what a client has written or read has survived the cluster's restores and forced recoveries.
+ *
+ * <p>It goes by two kinds of evidence, neither of which a lost history can share with the present one:
+ *
+ * <ul>
+ *   <li>A {@link LogPoint}, or a cursor, which sums the points of its shards. The shards' logs have it or not, so the verdict is
+ *       exact. Prefer it.
+ *   <li>The {@linkplain Catalog#checksumOfRecovery checksum} of the last recovery that a client knew of. That is for clients
+ *       that can keep no position. Every later recovery of a shard counts as a loss there.
+ * </ul>
+ *
+ * <p>An instance listens to the catalog for good, so make one for each service, not for each question. Owned by the node's loop.
+ */
+public final class LossJudge {
+    private final Catalog catalog;
+    private final Leaders leaders;
+    private final HandOffIndexes handOffs;
+
+    public LossJudge(Catalog catalog, Leaders leaders) {
+        this.catalog = catalog;
+        this.leaders = leaders;
+        this.handOffs = new HandOffIndexes(catalog);
+    }
+
+    /** Returns the last point that a replica has applied. */
+    public static LogPoint endOf(Shard shard) {
+        return new LogPoint(shard.closedStamp(), shard.marks().epochAt(shard.closedStamp()));
+    }
+
+    /**
+     * Returns whether a replica's log has a point. A replica that is merely behind lacks it too, so false proves a loss only from a
+     * leader that has {@linkplain Shard#close committed an entry} since it was asked.
+     */
+    public static boolean has(Shard shard, LogPoint point, Catalog catalog) {
+        return point.stamp() <= shard.closedStamp()
+                && matches(shard.id(), point, shard.marks().epochAt(point.stamp()), catalog);
+    }
+
+    /** Asks a shard's leader whether its log still has a point, and so all before it. Fails with a retry hint while there is no leader. */
+    public CompletableFuture<Boolean> survived(int shard, LogPoint point) {
+        return falseIfUnsafe(leaders.call(new ReadEpoch(shard, point.stamp(), point.stamp()))
+                .thenApply(found -> matches(shard, point, found.id(), catalog)));
+    }
+
+    /** Asks whether the shards still have all that the reader of a cursor may have seen. */
+    public CompletableFuture<Boolean> survived(Cursor cursor) {
+        return falseIfUnsafe(confirmAll(List.of(cursor)).thenApply(sound -> true));
+    }
+
+    /** Fails as a read from any of these cursors would for a lost history. Those of no known feed are left to others. */
+    public CompletableFuture<Void> confirmAll(List<Cursor> cursors) {
+        if (cursors.isEmpty()) {
+            return completedFuture(null);
+        }
+        leaders.requireRoom();
+        return catalog.refresh().thenCompose(fresh -> {
+            Map<Long, Feed> feeds = new HashMap<>();
+            catalog.feeds().forEach(feed -> feeds.put(feed.identity(), feed));
+            CompletableFuture<Void> all = completedFuture(null);
+            // One after another, since each may ask every shard.
+            for (Cursor cursor : cursors) {
+                Feed feed = feeds.get(cursor.feedIdentity());
+                all = feed == null ? all : all.thenCompose(sound -> confirm(feed, cursor));
+            }
+            return all;
+        });
+    }
+
+    private CompletableFuture<Void> confirm(Feed feed, Cursor cursor) {
+        View view = new View(feed.id(), feed.identity(), cursor.stream(), cursor.firstLayout());
+        Lineage lineage = cursor.lineage().at(cursor.position());
+        if (view.followsLayouts() && !view.existsIn(feed)) {
+            throw view.lostIn(feed);
+        }
+        if (!view.existsIn(feed) || lineage.recoveries() < 0) {
+            throw new BraidException(ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of its feed.");
+        }
+        requireOutsideRecoveries(feed, view, cursor.position(), lineage);
+        return lineage.hasEpoch() ? confirm(view, cursor.position(), lineage) : completedFuture(null);
+    }
+
+    /**
+     * Checks what the cursor's epoch does not vouch for against the catalog's list of recoveries: the shards that its
+     * stream had before a move, or all of them if it has no epoch.
+     */
+    public void requireOutsideRecoveries(Feed feed, View view, Position position, Lineage lineage) {
+        List<Catalog.Recovery> all = catalog.recoveries();
+        if (lineage.recoveries() > all.size()) {
+            throw unsafe(position.stamp(), catalog); // The catalog itself has gone back.
+        }
+        for (Catalog.Recovery recovery : all.subList(lineage.recoveries(), all.size())) {
+            // A restore of all shards changes the epoch of every stream.
+            boolean ofAll = recovery.isRestore() && !recovery.restored().contains(Catalog.Recovery.SPARED);
+            if (position.stamp() > recovery.stamp()
+                    && !(ofAll && lineage.hasEpoch())
+                    && mayHaveLost(feed, view, position.stamp(), lineage, recovery)) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "%s, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
+                                .formatted(
+                                        recovery.isRestore()
+                                                ? "The cluster was restored"
+                                                : "Shard " + recovery.shard() + " was recovered by force",
+                                        catalog.dates().timeOf(recovery.stamp())));
+            }
+        }
+    }
+
+    /** Asks the shards' leaders whether a position lies in their history. A mismatch may only show an unknown move. */
+    public CompletableFuture<Void> confirm(View view, Position position, Lineage lineage) {
+        return ask(view, position, lineage)
+                .exceptionallyCompose(
+                        error -> view.followsLayouts() && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)
+                                ? catalog.refresh().thenCompose(fresh -> ask(view, position, lineage))
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage) {
+        long stamp = position.stamp();
+        long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
+        return catalog.requireFeed(view.feed()).thenCompose(feed -> {
+            if (view.followsLayouts() && feed.oldestKept() > 0 && stamp <= feed.horizonOf(view.stream())) {
+                // The layout is gone, with all of its changes, so the epoch cannot be checked.
+                requireOutsideRecoveries(feed, view, position, lineage.withEpoch(Lineage.UNKNOWN_EPOCH));
+                return completedFuture(null);
+            }
+            return Futures.all(view.partitionsAt(feed, stamp).entrySet().stream()
+                            .map(part -> leaders.call(new ReadEpoch(
+                                    part.getKey(),
+                                    stamp,
+                                    part.getValue().isEmpty() ? closed : Math.max(closed, lineage.earliestAt()))))
+                            .toList())
+                    .thenAccept(epochs -> {
+                        int sum =
+                                Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
+                        if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
+                            throw unsafe(stamp, catalog);
+                        }
+                        if (sum == Lineage.UNKNOWN_EPOCH) { // A shard has forgotten it, so the cursor's vouches for
+                            // nothing.
+                            requireOutsideRecoveries(feed, view, position, lineage.withEpoch(sum));
+                        }
+                    });
+        });
+    }
+
+    private static boolean mayHaveLost(Feed feed, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {
+        var present = view.partitionsAt(feed, stamp);
+        if (!lineage.hasEpoch()
+                && present.entrySet().stream()
+                        .anyMatch(each -> !each.getValue().isEmpty() && stamp > recovery.keptIn(each.getKey()))) {
+            return true;
+        }
+        if (!view.followsLayouts()) {
+            return false;
+        }
+        // An epoch vouches for a shard only as far back as the stream has had it without a break, as it has its home.
+        BitSet vouched = new BitSet();
+        if (lineage.hasEpoch()) {
+            present.keySet().forEach(vouched::set);
+        }
+        List<Layout> layouts = feed.keptLayouts();
+        for (int i = layouts.size() - 1; i > 0 && layouts.get(i).since() > recovery.stamp(); i--) {
+            long end = layouts.get(i).since();
+            if (end < stamp) {
+                BitSet earlier = new BitSet();
+                feed.markShards(layouts.get(i - 1), stream -> stream == view.stream() ? earlier : null);
+                if (earlier.stream().anyMatch(shard -> !vouched.get(shard) && end > recovery.keptIn(shard))) {
+                    return true;
+                }
+                earlier.set(view.homeIn(feed));
+                vouched.and(earlier);
+            }
+        }
+        return recovery.stamp() < feed.horizonOf(view.stream());
+    }
+
+    /** A log forgets the epochs of old terms once they are trimmed. Without one, a point is safe only below every recovery. */
+    private static boolean matches(int shard, LogPoint point, int epochInLog, Catalog catalog) {
+        if (point.epoch() != Lineage.UNKNOWN_EPOCH && epochInLog != Lineage.UNKNOWN_EPOCH) {
+            return point.epoch() == epochInLog;
+        }
+        return catalog.recoveries().stream().allMatch(recovery -> point.stamp() <= recovery.keptIn(shard));
+    }
+
+    private static CompletableFuture<Boolean> falseIfUnsafe(CompletableFuture<Boolean> verdict) {
+        return verdict.exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                ? completedFuture(false)
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Returns the refusal for a cursor whose history is not the shards'. */
+    private static BraidException unsafe(long stamp, Catalog catalog) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Cannot read on from %s: a restore or a forced recovery has given up changes before it, which this reader may have seen. Check your copy, then read from an earlier cursor or time."
+                        .formatted(catalog.dates().timeOf(stamp)));
+    }
+
+    static void serve(Shards shards, Catalog catalog) {
+        shards.serve(
+                ReadSessionStart.class,
+                (shard, read) -> completedFuture(new SessionOpened(
+                        shard.closedStamp(),
+                        catalog.recoveries().size(),
+                        shard.tenure().now(),
+                        shard.sessions().forgottenThrough(),
+                        lastRecoveryOf(shard.id(), catalog))));
+        shards.serve(
+                ClosePast.class,
+                (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
+                        .thenApply(closed -> epochAt(shard, close.stamp())));
+        // A reader's stamp must never become an entry's, so this entry only shows where the log ends now.
+        shards.serve(
+                ReadEpoch.class,
+                (shard, read) -> closedUnlessAt(shard, read.claimed(), Stamps.NONE)
+                        .thenApply(closed -> {
+                            if (closed < read.claimed()) {
+                                throw unsafe(read.stamp(), catalog);
+                            }
+                            return epochAt(shard, read.stamp());
+                        }));
+    }
+
+    /**
+     * Refuses a batch that was sent before a forced recovery of its shard, or of the shard that sent it. It may be a late copy of one that was
+     * acknowledged and then lost, which would now be saved after newer writes. Only its writer can tell.
+     */
+    static void requireCurrent(Batch batch, EraStart eraStart, Catalog catalog) {
+        boolean ofShard = Batch.isPermanent(batch.session());
+        int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
+        // An HTTP writer keeps its count for good, and may have counted recoveries that the catalog has lost.
+        boolean countsFromBefore = batch.sparse() && !ofShard && batch.recoveries() != Integer.MAX_VALUE;
+        int known = countsFromBefore ? knownTo(batch, catalog) : batch.recoveries();
+        if (catalog.wasRecoveredSince(known, batch.shard())
+                || catalog.wasRecoveredSince(known, sender)
+                || (countsFromBefore && batch.since() < eraStart.stamp())
+                || (countsFromBefore && catalog.wasRestoredAfter(batch.since(), batch.shard()))) {
+            throw new BraidException(
+                    batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,
+                    "Shard %d was recovered by force since this writer began, and may have lost some of its writes."
+                            .formatted(batch.shard()));
+        }
+    }
+
+    /**
+     * The HTTP writers of release 0.3.0 count no recoveries. Of that release's recoveries, which alone have a ticket and are no
+     * restore, they are taken to know those whose kept logs ended before they began.
+     */
+    private static int knownTo(Batch batch, Catalog catalog) {
+        if (batch.recoveries() != 0) {
+            return batch.recoveries();
+        }
+        int known = 0;
+        for (Catalog.Recovery recovery : catalog.recoveries()) {
+            Schema.Forced forced = catalog.get(Schema.RECOVERY, known);
+            if (forced == null
+                    || forced.ticket() == 0
+                    || recovery.isRestore()
+                    || (recovery.concerns(batch.shard()) && recovery.stamp() >= batch.since())) {
+                break;
+            }
+            known++;
+        }
+        return known;
+    }
+
+    private static int lastRecoveryOf(int shard, Catalog catalog) {
+        int count = catalog.recoveries().size();
+        while (count > 0 && !catalog.recoveries().get(count - 1).concerns(shard)) {
+            count--;
+        }
+        return catalog.checksumOfRecovery(count);
+    }
+
+    private static CompletableFuture<Long> closedUnlessAt(Shard shard, long enough, long stamp) {
+        return shard.closedStamp() >= enough ? completedFuture(shard.closedStamp()) : shard.close(stamp);
+    }
+
+    private static Epoch epochAt(Shard shard, long stamp) {
+        return new Epoch((int) shard.marks().epochs.at(stamp).value());
+    }
+}
