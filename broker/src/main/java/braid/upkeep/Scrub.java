@@ -7,77 +7,148 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * Reads through a node's history, one part a round, so that damage to a file that nobody reads is found while the other
+ * Reads through a node's history again and again, so that damage to a file that nobody reads is found while the other
  * replicas still have it. The reading itself reports any damage for {@link Repair}.
+ *
+ * <p>Each round reads one part, unless every shard is resting after a pass. It reads more of any shard whose pass would
+ * otherwise outlast half the life of a file, whether time or size limits that life.
  */
 final class Scrub {
     private static final long FIRST_PASS_MICROS = 30_000_000;
     private static final long REST_MICROS = 600_000_000;
+    private static final long LONGEST_PASS_MILLIS = 86_400_000;
 
-    /** The next part to read of the file that follows a stamp, and when. */
-    private record Place(long stamp, int part, long dueMicros) {}
+    /** At this pace a pass reaches the growing end once the history has grown by half. */
+    private static final int TIMES_THE_GROWTH = 3;
+
+    /** One shard's way from its oldest file to its newest. */
+    private static final class Pass {
+        final int shard;
+        final History history;
+        final long beganMicros;
+        final long sealedBefore;
+
+        /** When its turn comes, if it is not behind. */
+        long dueMicros;
+
+        /** The next part to read is of the file that follows this stamp. */
+        long stamp;
+
+        int part;
+        long windowsRead;
+        long bytesRead;
+
+        Pass(int shard, History history, long nowMicros, long restMicros) {
+            this.shard = shard;
+            this.history = history;
+            this.beganMicros = nowMicros;
+            this.dueMicros = nowMicros + restMicros;
+            this.sealedBefore = history.windowsSealed();
+        }
+
+        void moveTo(long fileAfter) {
+            stamp = fileAfter;
+            part = 0;
+        }
+    }
+
+    private record Read(Outline outline, int bytes) {}
 
     private final Loop loop;
     private final Shards shards;
-    private final Map<Integer, Place> places = new TreeMap<>();
+    private final LongSupplier retentionMillis;
+    private final Map<Integer, Pass> passes = new TreeMap<>();
+    private long roundMicros;
     private boolean reading;
 
-    Scrub(Loop loop, Shards shards) {
+    Scrub(Loop loop, Shards shards, LongSupplier retentionMillis) {
         this.loop = loop;
         this.shards = shards;
+        this.retentionMillis = retentionMillis;
     }
 
-    /** Takes one step in the shard that has waited longest for one. */
     void round() {
-        places.keySet().removeIf(id -> shards.get(id) == null);
-        Shard chosen = null;
-        Place place = new Place(0, 0, loop.nowMicros());
+        roundMicros = loop.nowMicros();
+        passes.values().removeIf(pass -> !isHeld(pass));
         for (Shard shard : shards.all()) {
-            Place next = places.computeIfAbsent(shard.id(), id -> startIn(FIRST_PASS_MICROS));
-            if (next.dueMicros < place.dueMicros) {
-                chosen = shard;
-                place = next;
-            }
+            passes.computeIfAbsent(
+                    shard.id(), id -> new Pass(id, shard.logs().history(), roundMicros, FIRST_PASS_MICROS));
         }
-        if (chosen != null && !reading) {
-            reading = true;
-            int id = chosen.id();
-            History history = chosen.logs().history();
-            Place past = new Place(history.nextStartAfter(place.stamp), 0, loop.nowMicros());
-            Futures.whenDone(loop, step(history, place), next -> onStep(id, next), damaged -> onStep(id, past));
+        if (!reading) {
+            stepInLongestWaiting(pass -> pass.dueMicros < roundMicros || isBehind(pass));
         }
     }
 
-    private CompletableFuture<Place> step(History history, Place place) {
-        long stamp = Math.max(place.stamp, history.trimmedThrough());
-        if (stamp >= history.durable().through()) {
-            return CompletableFuture.completedFuture(startIn(REST_MICROS));
+    private boolean isHeld(Pass pass) {
+        Shard shard = shards.get(pass.shard);
+        return shard != null && shard.logs().history() == pass.history;
+    }
+
+    /** Until a pass is a tenth of its time old, only growth hurries it. */
+    private boolean isBehind(Pass pass) {
+        double passMicros = 1000.0 * Math.min(retentionMillis.getAsLong() / 2, LONGEST_PASS_MILLIS);
+        double share = (roundMicros - pass.beganMicros) / passMicros;
+        return pass.windowsRead < TIMES_THE_GROWTH * (pass.history.windowsSealed() - pass.sealedBefore)
+                || (share > 0.1 && pass.bytesRead < share * pass.history.bytesStored());
+    }
+
+    private void stepInLongestWaiting(Predicate<Pass> eligible) {
+        Pass next = passes.values().stream()
+                .filter(eligible.and(this::isHeld))
+                .min(Comparator.comparingLong(pass -> pass.dueMicros))
+                .orElse(null);
+        reading = next != null;
+        if (next != null) {
+            step(next);
         }
-        int part = stamp == place.stamp ? place.part : 0;
-        Copies copies = history.copies();
-        return copies.outline(stamp)
-                .thenCompose(
-                        outline -> copies.read(outline.start(), part).thenApply(sound -> after(outline, stamp, part)));
     }
 
-    private Place after(Outline outline, long stamp, int part) {
-        if (part + 1 < outline.parts()) {
-            return new Place(stamp, part + 1, loop.nowMicros());
+    private void step(Pass pass) {
+        pass.dueMicros = loop.nowMicros();
+        if (pass.stamp < pass.history.trimmedThrough()) {
+            pass.moveTo(pass.history.trimmedThrough());
         }
-        return outline.ended() ? new Place(outline.through(), 0, loop.nowMicros()) : startIn(REST_MICROS);
+        if (pass.stamp >= pass.history.durable().through()) {
+            finish(pass);
+            loop.execute(() -> stepInLongestWaiting(this::isBehind));
+            return;
+        }
+        Copies copies = pass.history.copies();
+        Futures.whenDone(
+                loop,
+                copies.outline(pass.stamp)
+                        .thenCompose(outline -> copies.read(outline.start(), pass.part)
+                                .thenApply(sound -> new Read(outline, sound.length()))),
+                read -> {
+                    advance(pass, read);
+                    stepInLongestWaiting(this::isBehind);
+                },
+                damaged -> {
+                    pass.moveTo(pass.history.nextStartAfter(pass.stamp));
+                    stepInLongestWaiting(this::isBehind);
+                });
     }
 
-    private void onStep(int shard, Place next) {
-        reading = false;
-        places.put(shard, next);
+    private void advance(Pass pass, Read read) {
+        pass.bytesRead += read.bytes;
+        pass.windowsRead += pass.part == 0 ? 0 : 1;
+        if (pass.part + 1 < read.outline.parts()) {
+            pass.part++;
+        } else if (read.outline.ended()) {
+            pass.moveTo(read.outline.through());
+        } else {
+            finish(pass);
+        }
     }
 
-    private Place startIn(long micros) {
-        return new Place(0, 0, loop.nowMicros() + micros);
+    private void finish(Pass pass) {
+        passes.put(pass.shard, new Pass(pass.shard, pass.history, loop.nowMicros(), REST_MICROS));
     }
 }

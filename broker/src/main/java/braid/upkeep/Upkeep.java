@@ -41,7 +41,7 @@ public final class Upkeep implements Shards.Fetcher {
     public void start(Shards shards) {
         Cleaner cleaner = new Cleaner(context.loop(), shards, shards.storage(), context.catalog()::retentionMillis);
         Repair repair = new Repair(context, shards, copier);
-        Scrub scrub = new Scrub(context.loop(), shards);
+        Scrub scrub = new Scrub(context.loop(), shards, context.catalog()::retentionMillis);
         Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(ROUND_MICROS, () -> {
             repair.round();

@@ -37,6 +37,7 @@ public final class History {
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
+    private long windowsSealed;
     private long checkpointedThrough;
     private long foreseenTrim;
     private long edition;
@@ -78,6 +79,7 @@ public final class History {
         Manifest before = latest;
         if (!pieces.isEmpty()) {
             inventory.onWriting(latest.openStart());
+            windowsSealed++;
             latest = latest.withWindow(pieces, endPositions);
         }
         if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
@@ -92,6 +94,11 @@ public final class History {
                 : CompletableFuture.completedFuture(null);
         sealer.add(new Seal(before, logged, saved, latest, archive.clock().millis(), done));
         return done;
+    }
+
+    /** Returns the number of windows that this process has added. */
+    public long windowsSealed() {
+        return windowsSealed;
     }
 
     public boolean isBackedUp() {
