@@ -245,7 +245,7 @@ final class Proposer {
         }
         Futures.whenDone(
                 leading.context.loop(),
-                Recollection.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp, known),
+                Recollection.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp),
                 found -> answer(write, found.at(now)),
                 leading.context.loop()::fail);
     }

@@ -19,31 +19,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the repeat of a batch whose receipt has lost its sequence numbers, by finding its changes in the entry that saved them. */
 final class Recollection {
     private static final long NOWHERE = 0;
+    private static final long[] UNKNOWN = {};
 
     private Recollection() {}
 
-    /** Answers with {@code forgotten} if the entry is trimmed, or has the same changes twice. */
-    static CompletableFuture<Ack> answer(Shard shard, Worker worker, Batch batch, long stamp, Ack forgotten) {
+    /** The answer has no sequence numbers if the entry is trimmed, or has the same changes twice. */
+    static CompletableFuture<Ack> answer(Shard shard, Worker worker, Batch batch, long stamp) {
         return shard.logs()
                 .read(PartitionSet.ALL, Position.endOf(stamp - 1), stamp, Integer.MAX_VALUE)
-                .thenCompose(entry -> worker.submit(() -> {
-                    long[] sequences = sequencesIn(entry.pieces(), batch.changes());
-                    return sequences == null
-                            ? forgotten
-                            : new Ack(batch.shard(), batch.session(), batch.number(), stamp, sequences, null);
-                }))
+                .thenCompose(entry ->
+                        worker.submit(() -> saved(batch, stamp, sequencesIn(entry.pieces(), batch.changes()))))
                 .exceptionally(error ->
                         Futures.cause(error) instanceof BraidException why && why.code() != ErrorCode.CURSOR_EXPIRED
                                 ? Ack.refusing(batch, why)
-                                : forgotten);
+                                : saved(batch, stamp, UNKNOWN));
     }
 
-    private static long @Nullable [] sequencesIn(List<Piece> entry, Bytes changes) {
+    private static Ack saved(Batch batch, long stamp, long[] sequences) {
+        return new Ack(batch.shard(), batch.session(), batch.number(), stamp, sequences, null);
+    }
+
+    private static long[] sequencesIn(List<Piece> entry, Bytes changes) {
         Map<Long, ByteWriter> own = new HashMap<>();
         LongStream.Builder partitions = LongStream.builder();
         ChangeFormat change = new ChangeFormat();
@@ -65,7 +65,7 @@ final class Recollection {
             ByteWriter all = saved.get(each.getKey());
             long place = all == null ? NOWHERE : onlyPlaceOf(each.getValue().view(), all.view());
             if (place == NOWHERE) {
-                return null;
+                return UNKNOWN;
             }
             next.merge(each.getKey(), place - 2, Long::sum);
         }

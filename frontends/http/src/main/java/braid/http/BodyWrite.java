@@ -2,6 +2,7 @@ package braid.http;
 
 import braid.client.Saved;
 import braid.json.ChangeInput;
+import braid.json.Receipt;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Feed;
@@ -77,7 +78,8 @@ final class BodyWrite {
         assurance.onPartSaved(ack.shard());
         for (int i = 0; i < ofPart.size(); i++) {
             int line = ofPart.get(i);
-            saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp(), ack.savedAt());
+            long sequence = ack.sequences().length == 0 ? Receipt.UNKNOWN_SEQUENCE : ack.sequences()[i];
+            saved[line] = new Saved(partitions[line], sequence, ack.stamp(), ack.savedAt());
         }
     }
 }

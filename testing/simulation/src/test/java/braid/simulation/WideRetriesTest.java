@@ -8,7 +8,6 @@ import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.model.ChangeFormat;
-import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -18,6 +17,7 @@ import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,10 +71,26 @@ class WideRetriesTest extends Story {
     @Test
     void oneThatCannotBeToldFromAnotherInItsEntryGetsNoGuess() {
         startWith(Policy.DEFAULT);
-        send(wide(1, "same", 1_000), wide(2, "same", 1_000));
+        Ack first = send(wide(1, "same", 1_000), wide(2, "same", 1_000)).get(1);
         crowdOut();
 
-        assertThat(send(wide(2, "same", 1_000)).get(0).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertSavedWithoutSequences(send(wide(2, "same", 1_000)).get(0), first);
+    }
+
+    @Test
+    void oneWhoseChangesHaveExpiredIsStillKnownToBeSaved() {
+        startWith(new Policy(Duration.ofMinutes(1), 0, Duration.ofDays(1)));
+        Ack first = send(wide(1, "first", 1_000)).get(0);
+        crowdOut();
+        world.runFor(Duration.ofMinutes(3));
+
+        assertSavedWithoutSequences(send(wide(1, "first", 1_000)).get(0), first);
+    }
+
+    private static void assertSavedWithoutSequences(Ack again, Ack first) {
+        assertThat(again.failure()).isNull();
+        assertThat(again.stamp()).isEqualTo(first.stamp());
+        assertThat(again.sequences()).isEmpty();
     }
 
     private void startWith(Policy policy) {
