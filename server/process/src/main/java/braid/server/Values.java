@@ -77,8 +77,10 @@ public final class Values {
     }
 
     static List<String> hosts(String text) {
-        if (!list(text).stream().allMatch(host -> host.matches("[^\\s;/]+"))) {
-            throw not(text, "a list of host names, separated by commas");
+        if (!list(text).stream().allMatch(host -> host.matches("[\\w.-]+"))) {
+            throw not(
+                    text,
+                    "a list of host names, separated by commas, in ASCII and with no port or wildcard. IP numbers need no listing");
         }
         return list(text);
     }
@@ -89,8 +91,11 @@ public final class Values {
 
     static List<String> origins(String text) {
         for (String origin : list(text)) {
-            if (!origin.matches("https?://[^/\\s*A-Z]+")) {
-                throw not(origin, "an origin, such as https://app.example:8443, in lower case and with no path");
+            if (!origin.matches("https?://([a-z\\d_.-]+|\\[[a-f\\d:]+])(:[1-9]\\d*)?")
+                    || origin.matches("http:.*:80|https:.*:443")) {
+                throw not(
+                        origin,
+                        "an origin, such as https://app.example:8443, in lower case and with no path or default port");
             }
         }
         return list(text);

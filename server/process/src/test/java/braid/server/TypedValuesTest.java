@@ -80,6 +80,10 @@ final class TypedValuesTest {
             zone = “a”                     | quotes
             zone == a                      | one '='
             http.hosts = a.example,        | ends with ','
+            http.hosts = a.example:8080    | no port or wildcard
+            http.hosts = *.example         | no port or wildcard
+            http.hosts = [a.test, b.test]  | separated by commas
+            http.origins = https://a.b:443 | default port
             http.hosts = a.example b       | separated by commas
             """)
     void whatCouldMeanTwoThingsIsRefusedWithItsCause(String line, String cause) {
