@@ -7,6 +7,8 @@ import braid.client.BraidClient;
 import braid.json.FeedView;
 import braid.model.Feed;
 import braid.model.Words;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,19 +142,54 @@ final class FeedCommand {
             name = "drop",
             description = {
                 "Drop a feed and its groups. Its tables keep their changes.",
-                "Its readers get an error, and its cursors never work again, even if a new feed takes its name."
+                "Its readers get an error, and its cursors never work again, even if a new feed takes its name.",
+                "Without --force it only shows what would go, and exits with 1."
             },
-            footer = "  braid feed drop warehouse7")
+            footer = "  braid feed drop warehouse7 --force")
     static final class Drop extends ClientCommand {
         private record Dropped(String dropped) {}
+
+        private record Preview(String wouldDrop, List<String> groups, List<String> kafkaGroups) {}
 
         @Parameters(paramLabel = "FEED", description = "Its name.")
         String name = "";
 
+        @Option(names = "--force", description = "Do it.")
+        boolean force;
+
         @Override
         void run(BraidClient client) {
-            client.await(client.admin().dropFeed(name));
-            output().print(new Dropped(name), "Dropped feed " + name + ".");
+            if (force) {
+                client.await(client.admin().dropFeed(name));
+                output().print(new Dropped(name), "Dropped feed " + name + ".");
+            } else {
+                preview(client);
+            }
+        }
+
+        @Override
+        int exitCode() {
+            return force ? 0 : 1;
+        }
+
+        private void preview(BraidClient client) {
+            if (client.await(client.describe(name)).isTable()) {
+                throw invalid("'" + name + "' is a table. Its own feed lasts as long as it does.");
+            }
+            Preview preview = new Preview(name, new ArrayList<>(), new ArrayList<>());
+            List<List<String>> rows = new ArrayList<>();
+            for (GroupSummary group : client.await(client.groups().list())) {
+                if (group.feeds().contains(name)) {
+                    boolean kafka = group.kind() == Kind.KAFKA;
+                    (kafka ? preview.kafkaGroups : preview.groups).add(group.name());
+                    rows.add(List.of(group.name(), kafka ? "lose the topic" : "be dropped with its checkpoints"));
+                }
+            }
+            String groups = rows.isEmpty() ? "No group reads it." : Output.table(List.of("GROUP", "WOULD"), rows);
+            output().print(
+                            preview,
+                            groups + "\nNothing has changed. Add --force to drop " + name
+                                    + ", whose cursors then never work again.");
         }
     }
 }

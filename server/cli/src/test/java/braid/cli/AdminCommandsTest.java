@@ -50,8 +50,15 @@ class AdminCommandsTest {
             shell.run("feed", "move", "orders", "--to", 2).failedWith(ErrorCode.INVALID_ARGUMENT, "--from");
             assertThat(shell.run("feed", "rebalance", "orders").succeeded()).contains("Nothing needs to move");
 
-            shell.run("feed", "drop", "changes").succeeded();
-            shell.run("feed", "drop", "changes").failedWith(ErrorCode.NOT_FOUND, "changes");
+            shell.run("tail", "changes", "--group", "billing", "--join", "--from", "earliest", "--until-now")
+                    .succeeded();
+            Shell.Result preview = shell.run("feed", "drop", "changes");
+            assertThat(preview.exitCode()).isOne();
+            assertThat(preview.out()).containsPattern("billing +be dropped").contains("--force");
+            shell.run("group", "show", "billing").succeeded();
+            shell.run("feed", "drop", "orders").failedWith(ErrorCode.INVALID_ARGUMENT, "is a table");
+            shell.run("feed", "drop", "changes", "--force").succeeded();
+            shell.run("feed", "drop", "changes", "--force").failedWith(ErrorCode.NOT_FOUND, "changes");
         }
     }
 
