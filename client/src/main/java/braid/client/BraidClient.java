@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class BraidClient implements AutoCloseable {
         this.timeoutMicros = TimeUnit.MICROSECONDS.convert(builder.timeout);
         this.gate = new LoopGate(loop);
         this.nodes = new Nodes(loop, network, builder.servers, builder.token, builder.zone, timeoutMicros);
+        nodes.onRetry(builder.retryListener);
         this.switchboard = new Switchboard(nodes);
         this.writer =
                 new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
@@ -235,6 +237,7 @@ public final class BraidClient implements AutoCloseable {
 
     /** The settings of a client. */
     public static final class Builder {
+        private Consumer<BraidException> retryListener = refusal -> {};
         private List<String> servers = List.of();
         private Credentials credentials = Credentials.NONE;
         private String token = "";
@@ -284,6 +287,12 @@ public final class BraidClient implements AutoCloseable {
         public Builder timeout(Duration retryFor) {
             require(!retryFor.isNegative(), "The timeout cannot be negative.");
             timeout = retryFor.compareTo(Duration.ofDays(365)) < 0 ? retryFor : Duration.ofDays(365);
+            return this;
+        }
+
+        /** Tells a listener why a request, such as the opening of a reader, is tried again. It must not block or throw. */
+        public Builder onRetry(Consumer<BraidException> listener) {
+            retryListener = listener;
             return this;
         }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows of, with at most one link to each. Owned by the loop. */
@@ -63,6 +64,7 @@ final class Nodes {
     private @Nullable String lastUsed;
     private @Nullable BraidException closed;
     private long cluster;
+    private Consumer<BraidException> retryListener = refusal -> {};
 
     /** When another cluster was first met since this one was last heard. */
     private long foreignSince = Long.MAX_VALUE;
@@ -91,6 +93,11 @@ final class Nodes {
     /** Calls back whenever a link closes or comes into doubt. */
     void onLost(BiConsumer<Link, BraidException> listener) {
         lossListeners.add(listener);
+    }
+
+    /** Calls back with the reason whenever a call is going to be tried again. */
+    void onRetry(Consumer<BraidException> listener) {
+        retryListener = listener;
     }
 
     /** Calls back whenever a link can take more again. */
@@ -200,6 +207,7 @@ final class Nodes {
                 refusal -> {
                     BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;
                     if (refusal.isRetryable() && loop.nowMicros() < deadline) {
+                        retryListener.accept(answer != null ? answer : refusal);
                         loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, answer, result));
                     } else {
                         result.completeExceptionally(answer != null ? answer : refusal);

@@ -1,5 +1,7 @@
 package braid.cli;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
@@ -18,8 +20,10 @@ import braid.model.HandOff;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -80,6 +84,13 @@ final class TailCommand extends ClientCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many changes.")
     long limit = Long.MAX_VALUE;
 
+    private volatile @Nullable BraidException lastRefusal;
+
+    @Override
+    BraidClient.Builder configure(BraidClient.Builder client) {
+        return client.onRetry(refusal -> lastRefusal = refusal);
+    }
+
     @Override
     void run(BraidClient client) throws IOException {
         if (stream != null && partition != null) {
@@ -104,7 +115,7 @@ final class TailCommand extends ClientCommand {
             throw invalid("--group alone shows all of a group's streams from its checkpoints. To work in the group,"
                     + " or to start a new one, add --join.");
         }
-        try (Source source = client.await(client.groups().peek(name, untilNow))) {
+        try (Source source = awaitPatiently(client, () -> client.groups().peek(name, untilNow))) {
             if (!source.feed().name().equals(feed)) {
                 throw invalid("Group '" + name + "' reads '" + source.feed().name() + "', not '" + feed + "'.");
             }
@@ -119,9 +130,30 @@ final class TailCommand extends ClientCommand {
         } else if (partition != null) {
             options.partition(partition);
         }
-        try (Reader reader = client.reader(untilNow ? options.untilNow() : options)) {
-            StreamFinder streams = client.await(StreamFinder.of(client, reader, untilNow));
+        try (Reader reader = awaitPatiently(client, () -> client.openReader(untilNow ? options.untilNow() : options))) {
+            StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
             print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
+        }
+    }
+
+    /** Repeats a step of the opening for as long as an outage lasts, and says why it waits. */
+    private <T> T awaitPatiently(BraidClient client, Supplier<CompletableFuture<T>> step) {
+        WaitNotice notice = new WaitNotice(terminal().err());
+        lastRefusal = new BraidException(ErrorCode.UNAVAILABLE, "No node has answered yet.");
+        while (true) {
+            CompletableFuture<T> attempt = step.get();
+            try {
+                while (!attempt.isDone()) {
+                    notice.update(lastRefusal);
+                    client.await(
+                            attempt.thenApply(done -> true).completeOnTimeout(false, POLL.toMillis(), MILLISECONDS));
+                }
+                return client.await(attempt);
+            } catch (BraidException refusal) {
+                if (!refusal.isRetryable()) {
+                    throw refusal;
+                }
+            }
         }
     }
 
@@ -148,7 +180,7 @@ final class TailCommand extends ClientCommand {
         if (stream != null) {
             options.streams(stream);
         }
-        GroupWorker worker = client.join(untilNow ? options.untilNow() : options);
+        GroupWorker worker = awaitPatiently(client, () -> client.joinAsync(untilNow ? options.untilNow() : options));
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
         // As a resource, a failure to leave does not hide the failure that ended the reading.
         try (OnInterrupt interrupt = new OnInterrupt();
@@ -212,9 +244,11 @@ final class TailCommand extends ClientCommand {
 
     /** Reads to the present to know, since a node's description of the feed may be old. */
     private boolean isRevivedAfter(BraidClient client, Cursor retirement) {
-        try (Reader rest = client.reader(ReadOptions.feed(feed)
-                .from(Start.after(retirement.pastHandOff()))
-                .untilNow())) {
+        try (Reader rest = awaitPatiently(
+                client,
+                () -> client.openReader(ReadOptions.feed(feed)
+                        .from(Start.after(retirement.pastHandOff()))
+                        .untilNow()))) {
             WaitNotice notice = new WaitNotice(terminal().err());
             while (!rest.isFinished()) {
                 Batch batch = rest.poll(POLL);

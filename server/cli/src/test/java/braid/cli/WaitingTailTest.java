@@ -9,16 +9,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class WaitingTailTest {
-    @Test
-    void tailSaysWhichShardItWaitsForAndThenGoesOn(@TempDir Path folder) throws Exception {
+    /** The first reader opens and then waits. The second cannot even open. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1h", "earliest"})
+    void tailSaysWhichShardItWaitsForAndThenGoesOn(String start, @TempDir Path folder) throws Exception {
         ClusterPlan plan = ClusterPlan.of(3).withSettings(Map.of("cluster.shards", "1"));
         try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
             Shell shell = new Shell(cluster.address(0));
@@ -38,8 +42,8 @@ final class WaitingTailTest {
                     new PrintStream(err, true, UTF_8),
                     Map.of("BRAID_SERVER", cluster.servers()));
             CompletableFuture<Integer> tail = CompletableFuture.supplyAsync(
-                    () -> Braid.run(terminal, "tail", "orders", "--from", "1h", "--limit", "1"));
-            while (!err.toString(UTF_8).contains("shard 0")) {
+                    () -> Braid.run(terminal, "tail", "orders", "--from", start, "--limit", "1"));
+            while (!err.toString(UTF_8).toLowerCase(Locale.ROOT).contains("shard 0")) {
                 assertThat(tail).as(err.toString(UTF_8)).isNotDone();
                 Thread.sleep(50);
             }
