@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,7 @@ final class Exchange {
     private final HttpConnection connection;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
+    private final CompletableFuture<BraidException> clientMayHaveLeft = new CompletableFuture<>();
     private Bytes body;
     private Target target = Target.NONE;
     private String name = "";
@@ -99,7 +101,19 @@ final class Exchange {
     /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */
     CompletableFuture<Void> awaited() {
         return CompletableFuture.completedFuture(this)
-                .thenComposeAsync(asked -> Attendance.confirm(site.context, () -> !hasEnded()), site.loop);
+                .thenComposeAsync(
+                        asked -> Attendance.confirm(site.context, () -> !hasEnded() && !clientMayHaveLeft.isDone()),
+                        site.loop);
+    }
+
+    /** Calls back with the reason once nothing more may be changed for this client, which may be writing elsewhere by now. */
+    void onClientMayHaveLeft(Consumer<BraidException> listener) {
+        clientMayHaveLeft.thenAccept(listener);
+        onEnd(() -> listener.accept(new BraidException(ErrorCode.UNAVAILABLE, "The client has gone.")));
+    }
+
+    void onInputClosed(BraidException why) {
+        clientMayHaveLeft.complete(why);
     }
 
     BraidClient client() {
@@ -276,6 +290,7 @@ final class Exchange {
         if (last) {
             finishWith(new DefaultLastHttpContent(content));
         } else {
+            connection.onProgress();
             channel.writeAndFlush(new DefaultHttpContent(content));
         }
     }

@@ -13,7 +13,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -45,6 +47,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** How long a connection beyond the limit may take to ask, so that it is refused in the form that it asks for. */
     private static final long UNWELCOME_MICROS = 1_000_000;
 
+    /** How long an answer may stand still once its client may have left. */
+    private static final long HALF_CLOSED_MICROS = 1_000_000;
+
     private final DuplexChannel channel;
     private final Site site;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
@@ -59,6 +64,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable HttpRequest head;
     private @Nullable BraidException unwelcome;
     private boolean refused;
+    private boolean inputClosed;
+    private boolean progressed;
     private Loop.Timer deadline = () -> {};
 
     private HttpConnection(DuplexChannel channel, Site site) {
@@ -74,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     static void serve(DuplexChannel channel, Site site) {
         HttpConnection connection = new HttpConnection(channel, site);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline().addLast(connection.new HeadMeter(), RequestHead.newCodec(), connection);
     }
 
@@ -120,6 +128,44 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (channel.isWritable() && !exchanges.isEmpty()) {
             exchanges.peek().resume();
         }
+    }
+
+    /**
+     * A client that closes its sending side may still read, or may have left: the two look alike. So its requests are
+     * answered, but they change nothing more and do not wait long.
+     */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof ChannelInputShutdownEvent)) {
+            return;
+        }
+        inputClosed = true;
+        if (exchanges.isEmpty()) {
+            channel.close();
+            return;
+        }
+        BraidException why = new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "The client closed its sending side, which looks like giving up. Keep it open until the answer has come.",
+                1000);
+        exchanges.forEach(exchange -> exchange.onInputClosed(why));
+        sendAwayUnlessProgress(why);
+    }
+
+    private void sendAwayUnlessProgress(BraidException why) {
+        progressed = false;
+        site.loop.schedule(HALF_CLOSED_MICROS, () -> {
+            if (!exchanges.isEmpty()) {
+                if (!progressed && channel.isWritable()) {
+                    exchanges.element().sendAway(why);
+                }
+                sendAwayUnlessProgress(why);
+            }
+        });
+    }
+
+    void onProgress() {
+        progressed = true;
     }
 
     @Override
@@ -202,9 +248,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         account();
+        onProgress();
         if (!exchanges.isEmpty()) {
             site.reception.receive(exchanges.element());
-        } else if (refused) {
+        } else if (refused || inputClosed) {
             channel.close();
         } else {
             closeAfter(IDLE_MICROS);

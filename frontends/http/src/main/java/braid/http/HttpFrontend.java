@@ -43,8 +43,8 @@ public final class HttpFrontend implements Frontend {
         channel.writeOutbound(Refusals.closing(Exchange.invalid("")));
         channel.finishAndReleaseAll();
         try {
-            ChangeLines.readAll(Bytes.utf8("{\"key\": \"a\", \"value\": \"b\"}"), 1);
-            Json.mapper().readTree(Json.write(List.of(new Receipt("", 0, 0, ChangeWriter.time(Instant.EPOCH)))));
+            ChangeLines.readAll(Bytes.utf8("{\"key\": \"a\", \"value\": \"b\"}"), null, 1);
+            Json.mapper().readTree(Json.write(List.of(new Receipt("", 0, 0L, ChangeWriter.time(Instant.EPOCH)))));
             new ChangeWriter(OutputStream.nullOutputStream()).generator().close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -50,7 +50,7 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number");
+        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number", "ignore_table");
         routes.add(HttpMethod.POST, "/v1/tables/{table}/writers", this::createWriter);
     }
 
@@ -90,7 +90,9 @@ final class WriteRoutes {
     /** Counts the changes as they turn out to be, until they are saved or refused and the answer is made. */
     private void save(Exchange exchange, String account, Optional<WriterId> writer, Optional<Integer> number)
             throws IOException {
-        List<ChangeInput> changes = ChangeLines.readAll(exchange.body(), MAX_CHANGES);
+        boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
+        List<ChangeInput> changes =
+                ChangeLines.readAll(exchange.body(), ignoreTable ? null : exchange.name(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
@@ -119,7 +121,7 @@ final class WriteRoutes {
     /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
     private Errand startErrand(Exchange exchange, boolean numbered) {
         Errand errand = new Errand(site.context);
-        exchange.onEnd(() -> errand.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The client has gone.")));
+        exchange.onClientMayHaveLeft(errand::withdraw);
         exchange.onRefusal(refusal -> {
             BraidException why = errand.withdraw(refusal);
             exchange.when(

@@ -22,22 +22,26 @@ public final class ChangeLines {
     private static final int ENCODED_BYTES = 16 << 20;
 
     private final InputStream in;
+    private final @Nullable String table;
     private final byte[] buffer = new byte[16 << 10];
     private final ByteWriter line = new ByteWriter();
     private int position;
     private int limit;
     private long number;
 
-    public ChangeLines(InputStream in) {
+    /** Refuses a line that names another table than this one, unless that is null. */
+    public ChangeLines(InputStream in, @Nullable String table) {
+        this.table = table;
         this.in = in;
     }
 
     /** Reads a text that is in memory. It may also be one change that is spread over several lines. */
-    public static List<ChangeInput> readAll(Bytes text, int most) throws IOException {
+    public static List<ChangeInput> readAll(Bytes text, @Nullable String table, int most) throws IOException {
         if (isOneDocument(text)) {
-            return List.of(ChangeParser.parse(Json.text(text)));
+            return List.of(ChangeParser.parse(Json.text(text), table));
         }
-        ChangeLines lines = new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()));
+        ChangeLines lines =
+                new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()), table);
         List<ChangeInput> changes = new ArrayList<>();
         int bytes = 0;
         for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
@@ -59,7 +63,7 @@ public final class ChangeLines {
             while (readLine()) {
                 String text = Json.text(line.view());
                 if (!text.isBlank()) {
-                    return ChangeParser.parse(text);
+                    return ChangeParser.parse(text, table);
                 }
             }
             return null;

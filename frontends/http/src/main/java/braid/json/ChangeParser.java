@@ -31,7 +31,7 @@ public final class ChangeParser {
 
     private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64");
 
-    /** What a reader is told besides, and a write ignores unless it is of a Kafka record. */
+    /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS =
             List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor");
 
@@ -43,6 +43,7 @@ public final class ChangeParser {
 
     private final String text;
     private final JsonParser parser;
+    private final @Nullable String table;
     private final List<Header> headers = new ArrayList<>();
     private @Nullable Bytes key;
     private @Nullable Bytes value;
@@ -52,15 +53,20 @@ public final class ChangeParser {
     private int headerCount;
     private int headerBytes;
 
-    private ChangeParser(String text, JsonParser parser) {
+    private ChangeParser(String text, JsonParser parser, @Nullable String table) {
         this.text = text;
+        this.table = table;
         this.parser = parser;
     }
 
-    /** Returns the change, or throws a {@link BraidException} that says what is wrong with it. */
-    public static ChangeInput parse(String text) {
+    /**
+     * Returns the change, or throws a {@link BraidException} that says what is wrong with it.
+     *
+     * @param table the only table that the change may name, or null if it may name any
+     */
+    public static ChangeInput parse(String text, @Nullable String table) {
         try (JsonParser parser = FACTORY.createParser(text)) {
-            return new ChangeParser(text, parser).read();
+            return new ChangeParser(text, parser, table).read();
         } catch (JsonProcessingException e) {
             throw Json.refusalOf(e, "Write one object a line, like " + EXAMPLE + ".");
         } catch (IOException e) {
@@ -116,8 +122,18 @@ public final class ChangeParser {
             case "value_base64" -> value = once("value", value, base64(name));
             case "op" -> delete = isDelete(parser.getText());
             case "headers" -> readHeaders();
+            case "table" -> checkTable();
             default -> readPrinted(name);
         }
+    }
+
+    private void checkTable() throws IOException {
+        if (table != null && !table.equals(parser.getText())) {
+            throw invalid(
+                    "Its \"table\" is not '" + table + "'. Send each change to its own table, or copy them all into"
+                            + " this one with --ignore-table (over HTTP, ignore_table=true).");
+        }
+        skipChildren();
     }
 
     private void readPrinted(String name) throws IOException {

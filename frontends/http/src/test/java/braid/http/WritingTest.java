@@ -24,6 +24,18 @@ final class WritingTest extends FrontendFixture {
     }
 
     @Test
+    void aLineThatNamesAnotherTableIsSavedOnlyOnRequest() {
+        String body = """
+                {"table": "%s", "key": "a", "value": "own"}
+                {"table": "other", "key": "a", "value": "foreign"}
+                """.formatted(table);
+        curl.post(changes, body).isRefusal(400, INVALID_ARGUMENT, "Line 2");
+        assertThat(saved()).isEmpty();
+        curl.post(changes + "?ignore_table=true", body).ok();
+        assertThat(saved()).containsExactly("own", "foreign");
+    }
+
+    @Test
     void aNumberedRequestIsSavedOnceThroughAnyNodes() {
         String writer = newWriter();
         JsonNode first = curl.post(writer + 1, lines(0, 100)).ok();

@@ -25,7 +25,7 @@ final class ChangeLinesTest {
     @Test
     void aValueInWhichANameRepeatsIsSavedAsWritten() {
         String value = "{\"tag\": \"a\", \"tag\": \"b\"}";
-        assertThat(ChangeParser.parse("{\"key\": \"k\", \"value\": " + value + "}")
+        assertThat(ChangeParser.parse("{\"key\": \"k\", \"value\": " + value + "}", null)
                         .value()
                         .text())
                 .isEqualTo(value);
@@ -96,13 +96,13 @@ final class ChangeLinesTest {
     @Test
     void anotherEncodingIsRefusedRatherThanMisread() {
         Bytes latin = Bytes.of((GOOD + "{\"key\":\"café\",\"value\":\"\"}").getBytes(ISO_8859_1));
-        assertThatThrownBy(() -> ChangeLines.readAll(latin, 10)).hasMessageStartingWith("Line 2: Not UTF-8");
+        assertThatThrownBy(() -> ChangeLines.readAll(latin, null, 10)).hasMessageStartingWith("Line 2: Not UTF-8");
     }
 
     @Test
     void utf16IsNamedWithOrWithoutItsMark() {
         for (Charset charset : List.of(UTF_16, UTF_16LE, UTF_16BE)) {
-            assertThatThrownBy(() -> ChangeLines.readAll(Bytes.of(GOOD.getBytes(charset)), 10))
+            assertThatThrownBy(() -> ChangeLines.readAll(Bytes.of(GOOD.getBytes(charset)), null, 10))
                     .hasMessageContaining("Save it as UTF-8");
         }
     }
@@ -123,7 +123,7 @@ final class ChangeLinesTest {
     }
 
     private static List<ChangeInput> read(String text) throws IOException {
-        return ChangeLines.readAll(Bytes.utf8(text), 10);
+        return ChangeLines.readAll(Bytes.utf8(text), null, 10);
     }
 
     private static ChangeInput put(String key, String value) {

@@ -7,7 +7,6 @@ import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.Words;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -37,8 +36,7 @@ final class Loader {
     }
 
     /** Returns the number of changes, once all are saved. */
-    long load(InputStream in) throws IOException {
-        ChangeLines lines = new ChangeLines(in);
+    long load(ChangeLines lines) throws IOException {
         for (ChangeInput change = next(lines); change != null; change = next(lines)) {
             Write write = new Write(client.writer().write(table, change.decode()), change.bytes() + OVERHEAD_BYTES);
             inFlight.add(write);

@@ -44,6 +44,9 @@ final class PutCommand extends WriteCommand {
     @Nullable
     String file;
 
+    @Option(names = "--ignore-table", description = "Also save lines that name another table, as for a copy.")
+    boolean ignoreTable;
+
     @Override
     void run(BraidClient client) throws IOException {
         String source = file == null && value == null && STANDARD_INPUT.equals(key) ? key : file;
@@ -60,13 +63,13 @@ final class PutCommand extends WriteCommand {
         }
     }
 
-    private static InputStream openChecked(Path path) throws IOException {
+    private InputStream openChecked(Path path) throws IOException {
         if (Files.isDirectory(path) || !Files.isReadable(path)) {
             throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
         }
         if (Files.isRegularFile(path)) {
             try (InputStream in = Files.newInputStream(path)) {
-                ChangeLines lines = new ChangeLines(in);
+                ChangeLines lines = linesOf(in);
                 while (lines.next() != null) {}
             } catch (BraidException bad) {
                 throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");
@@ -75,12 +78,16 @@ final class PutCommand extends WriteCommand {
         return Files.newInputStream(path);
     }
 
+    private ChangeLines linesOf(InputStream in) {
+        return new ChangeLines(in, ignoreTable ? null : table);
+    }
+
     private void load(BraidClient client, InputStream in) throws IOException {
         Loader loader = new Loader(client, table, patience());
         if (!client.await(client.describe(table)).isTable()) {
             throw invalid("'" + table + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        long saved = loader.load(in);
+        long saved = loader.load(linesOf(in));
         output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");
     }
 }

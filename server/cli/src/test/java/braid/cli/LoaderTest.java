@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.BraidClient;
+import braid.json.ChangeLines;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import java.io.ByteArrayInputStream;
@@ -22,7 +23,7 @@ final class LoaderTest {
             SlowLines lines = new SlowLines();
             Loader loader = new Loader(client, "missing", Duration.ofMinutes(1));
 
-            assertThatThrownBy(() -> loader.load(lines)).hasMessageContaining("'missing'");
+            assertThatThrownBy(() -> loader.load(new ChangeLines(lines, null))).hasMessageContaining("'missing'");
             assertThat(lines.available()).isPositive();
             client.abort(); // As the command does after a failure. A close would report the writes behind it.
         }

@@ -114,7 +114,10 @@ final class PutAndTailTest {
         shell.pipe(lines, "put", table, "--file", "-").succeeded();
         String printed = shell.run("tail", table, "--until-now", "--json").succeeded();
         shell.run("table", "create", table + "copy", "--partitions", 1).succeeded();
-        shell.pipe(printed, "put", table + "copy", "--file", "-").succeeded();
+        shell.pipe(printed, "put", table + "copy", "--file", "-")
+                .failedWith(INVALID_ARGUMENT, "Line 1", "--ignore-table", "Nothing was saved");
+        shell.pipe(printed, "put", table + "copy", "--file", "-", "--ignore-table")
+                .succeeded();
 
         assertThat(shell.run("tail", table + "copy", "--until-now", "--json").jsonLines())
                 .map(change -> (JsonNode)
