@@ -1,6 +1,7 @@
 package braid.catalog;
 
-import static braid.protocol.KafkaProtocol.SHIFT_LIMIT;
+import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 
 import braid.catalog.Schema.Member;
@@ -12,7 +13,6 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
 import braid.wire.Records;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -32,8 +32,8 @@ public interface Catalog {
      * @param restored if the cluster was restored instead, that stamp for every shard, or {@link #SPARED}
      * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded
      * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
-     * @param shift what is added to Kafka offsets from now on, or 0 for the same as before. It is random once the catalog
-     *     has been restored or recovered, since a history that it knows nothing of may have used the same eras.
+     * @param shift the negative of its {@link #jump}. Releases up to 0.5.0 stored 0 or more, which {@link OffsetBases} reads
+     *     as they did.
      * @param millis when it was recorded, or 0 if that is not known
      */
     record Recovery(
@@ -56,13 +56,21 @@ public interface Catalog {
         }
 
         /** Returns a shard's recovery as a catalog records it now. */
-        public static Recovery of(int shard, long stamp, Catalog catalog, Loop loop) {
-            long shift = catalog.epoch() == 0 ? 0 : randomShift(loop);
+        public static Recovery of(int shard, long stamp, long shift, Loop loop) {
             return new Recovery(shard, stamp, List.of(), List.of(), List.of(), shift, loop.wallMicros() / 1000);
         }
 
-        public static long randomShift(Loop loop) {
-            return SHIFT_STEP * loop.random().nextLong(1, SHIFT_LIMIT / SHIFT_STEP);
+        /** Returns a shift for all recoveries of one command. It is random, since a lost history may have had others. */
+        public static long newShift(Catalog catalog, Loop loop) {
+            long shift = -SHIFT_STEP * loop.random().nextLong(LEAST_JUMP / SHIFT_STEP, JUMP_LIMIT / SHIFT_STEP);
+            return catalog.recoveries().stream().anyMatch(other -> other.shift == shift)
+                    ? newShift(catalog, loop)
+                    : shift;
+        }
+
+        /** Returns by how much Kafka offsets jump, once for all recoveries that share it, or 0 for an earlier release's. */
+        public long jump() {
+            return Math.max(0, -shift);
         }
 
         public Recovery at(long wallMillis) {
@@ -74,17 +82,6 @@ public interface Catalog {
             return all.stream()
                     .filter(recovery -> shards.stream().anyMatch(recovery::concerns))
                     .toList();
-        }
-
-        /** Returns the shift of each era but the first, if these recoveries follow a feed's first era. */
-        public static List<Long> shiftsOf(int firstEra, List<Recovery> recoveries) {
-            List<Long> shifts = new ArrayList<>(Collections.nCopies(firstEra, 0L));
-            long shift = 0;
-            for (Recovery recovery : recoveries) {
-                shift = recovery.shift != 0 ? recovery.shift : shift;
-                shifts.add(shift);
-            }
-            return shifts;
         }
 
         public boolean isRestore() {

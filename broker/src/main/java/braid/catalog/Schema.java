@@ -90,8 +90,13 @@ public final class Schema {
     /** No consumer is still to return whose group was lost in this recovery or an earlier one. */
     public record GroupsAccepted(Catalog.Recovery through) {}
 
-    /** The Kafka offsets of the dropped feeds with such names were all of lower eras than this. */
-    public record UsedEras(int count) {}
+    /**
+     * What keeps the Kafka offsets of a new feed apart from those of dropped ones with such names.
+     *
+     * @param count above 0 if a release up to 0.5.0 has dropped any
+     * @param drops how many have been dropped since
+     */
+    public record UsedEras(int count, int drops) {}
 
     /** The ids of the removed nodes, which are never reused. */
     public record Retired(List<Integer> nodes) {}
@@ -208,20 +213,23 @@ public final class Schema {
     /**
      * A table or feed without its layouts, and the ticket of the request that made it.
      *
-     * @param firstEra of its Kafka offsets, which thus differ from those of any dropped feed of its name
+     * @param firstEra of its Kafka offsets, if a release up to 0.5.0 made it. See {@link OffsetBases}.
+     * @param firstOffset where its Kafka offsets begin otherwise
+     * @param lastJump that of the last recovery before it was made, or 0
      */
-    public record Definition(Feed feed, long ticket, int firstEra) {
-        public static Definition of(Feed feed, long ticket, int firstEra) {
-            return new Definition(feed.withLayouts(List.of()), ticket, firstEra);
+    public record Definition(Feed feed, long ticket, int firstEra, long firstOffset, long lastJump) {
+        public static Definition of(Feed feed, long ticket, long firstOffset, long lastJump) {
+            return new Definition(feed.withLayouts(List.of()), ticket, 0, firstOffset, lastJump);
         }
 
         /** Returns this definition as it is once a proposal has been decided. */
         public Definition settling(long proposal, List<Integer> homes) {
-            return new Definition(feed.withSettled(proposal, homes), ticket, firstEra);
+            return new Definition(feed.withSettled(proposal, homes), ticket, firstEra, firstOffset, lastJump);
         }
 
         public Definition prunedLike(Feed pruned) {
-            return new Definition(feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket, firstEra);
+            return new Definition(
+                    feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket, firstEra, firstOffset, lastJump);
         }
     }
 

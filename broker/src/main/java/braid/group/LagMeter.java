@@ -1,7 +1,6 @@
 package braid.group;
 
-import braid.catalog.Catalog.Recovery;
-import braid.catalog.Schema;
+import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -18,6 +17,8 @@ import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.Numbering;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.CountMatching;
@@ -189,13 +190,16 @@ final class LagMeter {
         }
         Map<Integer, PartitionSet> partitions =
                 feed.partitionsOf(place.stream, feed.layouts().get(0));
-        Schema.Definition definition = context.catalog().get(Schema.FEED, feed.id());
-        long processed = Numbering.countIn(
-                place.offset,
-                Recovery.shiftsOf(
-                        definition == null ? 0 : definition.firstEra(),
-                        Recovery.concerning(
-                                partitions.keySet(), context.catalog().recoveries())));
+        OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
+        CompletableFuture<Long> position = bases.last() == 0
+                ? CompletableFuture.completedFuture(place.offset)
+                : context.peers()
+                        .call(context.self(), new FindOffset(feed.id(), place.stream, Goal.RECENT, 0))
+                        .thenApply(end -> Numbering.of(end).positionOf(place.offset));
+        return position.thenCompose(processed -> lagAfter(processed, place, partitions));
+    }
+
+    private CompletableFuture<Lag> lagAfter(long processed, Place place, Map<Integer, PartitionSet> partitions) {
         LongFunction<CompletableFuture<Long>> unprocessed = through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
             partitions.forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));

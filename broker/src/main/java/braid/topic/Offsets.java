@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
-import braid.catalog.Schema;
+import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -32,7 +32,6 @@ import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -83,19 +82,11 @@ final class Offsets {
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
         context.leaders().requireRoom();
         Catalog catalog = context.catalog();
-        boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.ERA_OFFSETS;
+        boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.LEAST_JUMP;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
                 .thenCompose(feed -> new Offsets(context, eraStarts, feed, request.stream())
-                        .find(request, firstEraOf(feed, catalog), List.copyOf(catalog.recoveries())));
-    }
-
-    private static int firstEraOf(Feed feed, Catalog catalog) {
-        Schema.Definition definition = catalog.get(Schema.FEED, feed.id());
-        if (definition == null) {
-            throw new BraidException(ErrorCode.NOT_FOUND, "Feed '%s' has been dropped.".formatted(feed.name()));
-        }
-        return definition.firstEra();
+                        .find(request, List.copyOf(catalog.recoveries())));
     }
 
     static CompletableFuture<Offset> claim(NodeContext context, EraStarts eraStarts, ClaimOffset claim) {
@@ -109,7 +100,8 @@ final class Offsets {
     }
 
     /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
-    private CompletableFuture<Offset> find(FindOffset request, int firstEra, List<Recovery> recoveries) {
+    private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
+        OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> lastingEarliest();
             case FIRST_KEPT -> earliestUnlessAt(request.given());
@@ -121,10 +113,9 @@ final class Offsets {
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
-        // The eras of dropped feeds of this name have kept nothing.
-        List<CompletableFuture<Long>> eras = new ArrayList<>(Collections.nCopies(firstEra, completedFuture(0L)));
-        List<Recovery> own = Recovery.concerning(partitions.keySet(), recoveries);
-        own.forEach(recovery -> eras.add(keptBy(recovery, recoveries)));
+        List<CompletableFuture<Long>> eras = bases.recoveries().stream()
+                .map(recovery -> keptBy(recovery, recoveries))
+                .toList();
         return found.thenCombine(
                 Futures.all(eras),
                 (point, kept) -> new Offset(
@@ -132,8 +123,8 @@ final class Offsets {
                         point.stamp,
                         recoveries.size(),
                         kept,
-                        firstEra,
-                        Recovery.shiftsOf(firstEra, own),
+                        bases.first(),
+                        bases.bases(),
                         point.stranded));
     }
 

@@ -113,8 +113,12 @@ final class CatalogRecovery {
                 draft.noteLoss();
             }
             if (unrecorded) {
-                Catalog.Recovery recovery =
-                        new Catalog.Recovery(Catalog.SHARD, step == null ? Stamps.NONE : step.stamp());
+                Catalog.Recovery recovery = Catalog.Recovery.of(
+                                Catalog.SHARD,
+                                step == null ? Stamps.NONE : step.stamp(),
+                                Catalog.Recovery.newShift(catalog, context.loop()),
+                                context.loop())
+                        .at(0);
                 draft.put(
                         new Forced(0, recovery, context.self(), missing, 0),
                         catalog.recoveries().size());

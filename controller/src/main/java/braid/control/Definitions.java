@@ -4,8 +4,8 @@ import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.OffsetBases;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -44,9 +44,6 @@ final class Definitions {
     private static final long MAX_CATALOG_BYTES = 4 << 20;
 
     private static final int NAME_HASHES = 1 << 14;
-
-    /** A Kafka offset has room for 9,223 eras, and each forced recovery may take one. */
-    private static final int MAX_FIRST_ERA = 8_000;
 
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -104,10 +101,17 @@ final class Definitions {
                         ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
             }
             checkRoom(catalog);
-            int firstEra = usedEras(name) + erasOfLostFeeds();
-            require(firstEra <= MAX_FIRST_ERA, "The name '%s' has been used too often. Choose another.", name);
+            Schema.UsedEras used = usedEras(name);
+            require(
+                    used.drops() <= OffsetBases.MAX_DROPS,
+                    "The name '%s' has been used too often: its Kafka offsets would grow too large for some clients. Choose another.",
+                    name);
+            long firstOffset = OffsetBases.firstOffsetOf(used, catalog.recoveries());
             Feed feed = maker.apply(draft);
-            draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket, firstEra));
+            draft.put(
+                    Schema.FEED,
+                    feed.id(),
+                    Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             editor.orders().check(draft, Orders.feed(name), ticket);
             return new Created(feed);
@@ -213,27 +217,17 @@ final class Definitions {
         Feed feed = catalog.feed(id);
         if (feed != null) {
             require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
-            int lastEra = requireNonNull(catalog.get(Schema.FEED, id)).firstEra()
-                    + catalog.recoveries().size();
-            int used = Math.max(usedEras(feed.name()), lastEra + 1);
-            draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used));
+            Schema.UsedEras used = usedEras(feed.name());
+            draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
             draft.remove(Schema.FEED, id);
             editor.orders().close(draft, Orders.feed(feed.name()));
             feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
         }
     }
 
-    private int usedEras(String name) {
+    private Schema.UsedEras usedEras(String name) {
         Schema.UsedEras used = catalog.get(Schema.USED_ERAS, hashOf(name));
-        return used == null ? 0 : used.count();
-    }
-
-    /** A recovered catalog may have lost a feed of any name, with an era for each recovery before its own. */
-    private int erasOfLostFeeds() {
-        List<Integer> recovered = catalog.recoveries().stream()
-                .map(recovery -> recovery.isRestore() ? 0 : recovery.shard())
-                .toList();
-        return Math.min(recovered.lastIndexOf(Catalog.SHARD) + 1, MAX_FIRST_ERA / 2);
+        return used == null ? new Schema.UsedEras(0, 0) : used;
     }
 
     private static int hashOf(String name) {

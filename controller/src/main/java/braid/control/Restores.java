@@ -176,7 +176,7 @@ final class Restores {
             recordedAt.add(stamp == Recovery.SPARED ? Stamps.NONE : start.closed());
         }
         if (kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED)) {
-            long shift = Recovery.randomShift(context.loop());
+            long shift = Recovery.newShift(catalog, context.loop());
             Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift)
                     .at(context.loop().wallMicros() / 1000);
             LOG.warn(

@@ -161,13 +161,14 @@ final class ShardRecovery {
 
     private void record(Draft draft, List<Recovered> steps) {
         int number = catalog.recoveries().size();
+        long shift = Catalog.Recovery.newShift(catalog, context.loop());
         for (Recovered step : steps) {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
                         new Forced(
                                 0,
-                                Catalog.Recovery.of(shard, step.stamp(), catalog, context.loop()),
+                                Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
                                 step.survivor(),
                                 step.missing(),
                                 0),

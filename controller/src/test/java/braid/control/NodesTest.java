@@ -3,6 +3,7 @@ package braid.control;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
@@ -227,8 +228,8 @@ class NodesTest {
         cluster.world.runUntil(
                 () -> requireNonNull(cluster.node(5).shards().get(7)).replica().isLeader());
         assertThat(cluster.copy(5).recoveries())
-                .map(recovery -> recovery.at(0))
-                .containsExactly(new Catalog.Recovery(7, preview.stamp()));
+                .extracting(Catalog.Recovery::shard, Catalog.Recovery::stamp, Catalog.Recovery::isRestore)
+                .containsExactly(tuple(7, preview.stamp(), false));
         assertThat(cluster.await(recovered)).isEqualTo(preview);
 
         IntStream.of(6, 8, 9, 10, 11).forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));

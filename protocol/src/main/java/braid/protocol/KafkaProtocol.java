@@ -24,16 +24,19 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public static final int PRODUCE_BYTES = 1536 << 10;
 
     /**
-     * A forced recovery that may have taken changes from a stream begins a new <em>era</em> of its offsets. An offset
-     * is its era times this, plus the era's shift, plus the number of changes before it.
+     * A forced recovery that may have taken changes from a stream begins a new <em>era</em> of its offsets, which jump by
+     * at least this much. It must exceed the changes that a stream can lose. See {@link Numbering}.
      */
-    public static final long ERA_OFFSETS = 1_000_000_000_000_000L;
+    public static final long LEAST_JUMP = 10_000_000_000_000L;
 
-    /** A shift is 0 until a restore, and then a random multiple of this. */
+    /** A feed that takes the name of a dropped one begins this much higher. */
+    public static final long ERA_OFFSETS = LEAST_JUMP;
+
+    /** Jumps are below this, so that many fit below 2^53, up to which the numbers of JavaScript are exact. */
+    public static final long JUMP_LIMIT = 10 * LEAST_JUMP;
+
+    /** Every jump, and every feed's first offset, is a multiple of this. */
     public static final long SHIFT_STEP = 10_000_000;
-
-    /** Shifts are below this, which leaves an era room for 10^14 changes. */
-    public static final long SHIFT_LIMIT = 900_000_000_000_000L;
 
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
@@ -116,20 +119,24 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param recoveries how many forced recoveries the cluster has had
      * @param eras for each of those that concerns the stream, how many of its changes were sure to be kept, or {@link
      *     #NONE} if a later one has been trimmed since
-     * @param firstEra how many of those eras, at the start, are of dropped feeds with this one's name
-     * @param shifts for each of those eras, what is added to its offsets
+     * @param first the offset of the feed's first change, unless an era begins there
+     * @param bases for each of those eras, what is added to a position to give its offset
      * @param stranded for {@link Goal#EARLIEST}, how many changes before it are kept and within retention. They lie among
      *     changes that the size limit has taken from other shards, so no offset leads to them
      */
     @Tag(214)
     public record Offset(
-            long changes, long stamp, int recoveries, List<Long> eras, int firstEra, List<Long> shifts, long stranded)
+            long changes, long stamp, int recoveries, List<Long> eras, long first, List<Long> bases, long stranded)
             implements Message {
         public static final long NONE = -1;
 
         /** Returns the offset for a consumer that wants all that is kept. If it cannot have that, it is one that has expired. */
         public long beginning() {
             return stranded > 0 ? 0 : Numbering.of(this).offsetAt(changes);
+        }
+
+        public int firstEra() {
+            return (int) (first / ERA_OFFSETS);
         }
 
         public String whyStranded() {

@@ -1,6 +1,6 @@
 package braid.protocol;
 
-import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -12,21 +12,19 @@ import java.util.List;
  *
  * <p>The two are equal until a forced recovery gives up changes. Others then take their positions, so those get offsets
  * of a new era, far above. An offset of an old era beyond what was kept thus names nothing, and is refused wherever its
- * reader stored it. A feed with the name of a dropped one begins in a new era too. Offset 0 is every feed's beginning.
+ * reader stored it. A feed with the name of a dropped one begins far above it too. Offset 0 is every feed's beginning.
  *
  * @param recoveries how many forced recoveries the cluster had had
- * @param eras the position at which each era but the first begins
- * @param shifts what each of those adds to its offsets, so that they differ from those of a history that a restore gave up
+ * @param first what the first era adds to a position
+ * @param eras the position at which each later era begins
+ * @param bases what each of those adds. The recoveries of one command share theirs.
  */
-public record Numbering(int recoveries, List<Long> eras, List<Long> shifts) {
-    public static Numbering of(Offset answer) {
-        return new Numbering(answer.recoveries(), answer.eras(), answer.shifts());
-    }
+public record Numbering(int recoveries, long first, List<Long> eras, List<Long> bases) {
+    /** A client that counts back from the end lands this near an era's beginning, where no lost change can be. */
+    private static final long COUNTED_BACK = LEAST_JUMP / 10_000;
 
-    /** Returns the number of changes that an offset names, whether or not it is safe. */
-    public static long countIn(long offset, List<Long> shifts) {
-        long era = offset / ERA_OFFSETS;
-        return offset % ERA_OFFSETS - (era < 1 || era > shifts.size() ? 0 : shifts.get((int) era - 1));
+    public static Numbering of(Offset answer) {
+        return new Numbering(answer.recoveries(), answer.first(), answer.eras(), answer.bases());
     }
 
     /** Returns the offset of the change that follows a position. */
@@ -35,7 +33,7 @@ public record Numbering(int recoveries, List<Long> eras, List<Long> shifts) {
         while (era > 0 && eras.get(era - 1) > position) {
             era--;
         }
-        return era == 0 ? position : era * ERA_OFFSETS + shifts.get(era - 1) + position;
+        return baseOf(era) + position;
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
@@ -43,23 +41,30 @@ public record Numbering(int recoveries, List<Long> eras, List<Long> shifts) {
         return position == 0 ? 0 : offsetAfter(position - 1) + 1;
     }
 
-    /** Returns the position of an offset, which is beyond every end if its era is unknown. Throws if it is unsafe. */
+    /** Returns the position of an offset, which is far beyond the end if its era is unknown. Throws if it is unsafe. */
     public long positionOf(long offset) {
-        long era = Math.max(0, offset / ERA_OFFSETS);
-        if (era > eras.size()) {
-            return Long.MAX_VALUE;
+        if (offset < 0) {
+            return offset;
         }
-        long count = countIn(offset, shifts);
-        long position = era == 0 ? offset : Math.max(count, eras.get((int) era - 1));
-        if ((era > 0 && count < 0)
-                || eras.subList((int) era, eras.size()).stream().anyMatch(kept -> position > kept)) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_UNSAFE,
-                    "Offset " + offset
-                            + " is from before a forced recovery or a restore, which may have lost changes that this reader has"
-                            + " seen, or of a dropped feed of this name. Check your copy, then seek to a time or to the beginning.");
+        long named = offset == 0 ? first : offset;
+        long kept = Long.MAX_VALUE;
+        long start = Long.MAX_VALUE;
+        for (int era = eras.size(); era >= 0; era--) {
+            start = Math.min(start, era == 0 ? 0 : eras.get(era - 1));
+            if (era > 0 && baseOf(era - 1) == baseOf(era)) {
+                continue;
+            }
+            long position = named - baseOf(era);
+            if (position > kept) {
+                throw unsafe(offset, kept);
+            }
+            if (position >= Math.max(0, start - COUNTED_BACK) && start <= kept) {
+                return Math.max(position, start);
+            }
+            kept = Math.min(kept, start);
+            start = Long.MAX_VALUE;
         }
-        return position;
+        throw unsafe(offset, Offset.NONE);
     }
 
     /** Returns why an offset does not exist in a partition that ends at a position, or nothing. Throws if it is unsafe. */
@@ -73,5 +78,21 @@ public record Numbering(int recoveries, List<Long> eras, List<Long> shifts) {
     /** A record batch cannot span the gap before an era. */
     public boolean beginsEra(long position) {
         return !eras.isEmpty() && eras.contains(position);
+    }
+
+    private long baseOf(int era) {
+        return era == 0 ? first : bases.get(era - 1);
+    }
+
+    private BraidException unsafe(long offset, long kept) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Offset " + offset
+                        + " is from before a forced recovery or a restore, which may have lost changes that this reader has"
+                        + " seen, or of a dropped feed of this name. Check your copy, then seek to a time or to the beginning."
+                        + (kept == Offset.NONE
+                                ? ""
+                                : " The gap in the offsets is from %d to %d."
+                                        .formatted(offsetAt(kept), offsetAfter(kept))));
     }
 }

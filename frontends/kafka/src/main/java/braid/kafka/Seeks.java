@@ -75,7 +75,9 @@ final class Seeks {
                                 .formatted(feed.name(), stream, edge.whyStranded()));
                         return completedFuture(edge.beginning());
                     }
-                    return which == EARLIEST_TIMESTAMP && edge.changes() == 0 && edge.firstEra() > 0
+                    return which == EARLIEST_TIMESTAMP
+                                    && edge.changes() == 0
+                                    && Numbering.of(edge).offsetAfter(0) > 0
                             ? firstOffset(call, feed, stream)
                             : completedFuture(Numbering.of(edge).offsetAt(edge.changes()));
                 })

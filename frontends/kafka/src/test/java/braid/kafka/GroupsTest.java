@@ -173,7 +173,7 @@ class GroupsTest extends ClusterFixture {
         try (var consumer = member("again", "again")) {
             assertThat(TestCluster.take(consumer, 1))
                     .map(ConsumerRecord::offset)
-                    .startsWith(KafkaProtocol.ERA_OFFSETS);
+                    .startsWith(KafkaProtocol.LEAST_JUMP);
         }
     }
 

@@ -1,6 +1,7 @@
 package braid.kafka;
 
-import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +50,7 @@ class RecoveryTest {
             try (var stale = consumerAt(cluster, 11);
                     var safe = consumerAt(cluster, 5)) {
                 long jump = safe.endOffsets(List.of(PARTITION)).get(PARTITION) - 40;
-                assertThat(jump / ERA_OFFSETS).isEqualTo(1);
+                assertThat(jump).isBetween(LEAST_JUMP, JUMP_LIMIT);
                 assertThat(jump % SHIFT_STEP).isZero();
                 assertThat(TestCluster.take(safe, 35))
                         .map(ConsumerRecord::offset)
@@ -87,7 +88,7 @@ class RecoveryTest {
                         .map(ConsumerRecord::offset)
                         .toList();
                 long first = offsets.get(0);
-                assertThat(first / ERA_OFFSETS).isEqualTo(1);
+                assertThat(first).isBetween(LEAST_JUMP, JUMP_LIMIT);
                 assertThat(first % SHIFT_STEP).isEqualTo(10);
                 assertThat(offsets)
                         .isEqualTo(LongStream.range(first, first + 30).boxed().toList());
@@ -138,20 +139,20 @@ class RecoveryTest {
 
     @Test
     void laterRecoveryThatGoesFurtherBackEndsTheEraBeforeIt() {
-        Numbering twice = new Numbering(2, List.of(10L, 20L), List.of(0L, 0L));
-        assertThat(twice.positionOf(ERA_OFFSETS + 20)).isEqualTo(20);
-        assertThat(twice.offsetAt(20)).isEqualTo(ERA_OFFSETS + 20);
-        assertThat(twice.offsetAfter(20)).isEqualTo(2 * ERA_OFFSETS + 20);
-        assertThat(twice.positionOf(2 * ERA_OFFSETS + 3)).as("in the gap").isEqualTo(20);
+        Numbering twice = new Numbering(2, 0, List.of(10L, 20L), List.of(LEAST_JUMP, 2 * LEAST_JUMP));
+        assertThat(twice.positionOf(LEAST_JUMP + 20)).isEqualTo(20);
+        assertThat(twice.offsetAt(20)).isEqualTo(LEAST_JUMP + 20);
+        assertThat(twice.offsetAfter(20)).isEqualTo(2 * LEAST_JUMP + 20);
+        assertThat(twice.positionOf(2 * LEAST_JUMP + 3)).as("in the gap").isEqualTo(20);
         assertThatThrownBy(() -> twice.positionOf(11)).isInstanceOf(BraidException.class);
-        assertThatThrownBy(() -> twice.positionOf(ERA_OFFSETS + 21)).isInstanceOf(BraidException.class);
+        assertThatThrownBy(() -> twice.positionOf(LEAST_JUMP + 21)).isInstanceOf(BraidException.class);
 
-        Numbering further = new Numbering(2, List.of(10L, 4L), List.of(0L, 0L));
-        assertThat(further.offsetAfter(4)).isEqualTo(2 * ERA_OFFSETS + 4);
-        assertThat(further.offsetAfter(12)).isEqualTo(2 * ERA_OFFSETS + 12);
+        Numbering further = new Numbering(2, 0, List.of(10L, 4L), List.of(LEAST_JUMP, 2 * LEAST_JUMP));
+        assertThat(further.offsetAfter(4)).isEqualTo(2 * LEAST_JUMP + 4);
+        assertThat(further.offsetAfter(12)).isEqualTo(2 * LEAST_JUMP + 12);
         assertThat(further.positionOf(4)).isEqualTo(4);
         assertThatThrownBy(() -> further.positionOf(5)).isInstanceOf(BraidException.class);
-        assertThatThrownBy(() -> further.positionOf(ERA_OFFSETS + 10)).isInstanceOf(BraidException.class);
+        assertThatThrownBy(() -> further.positionOf(LEAST_JUMP + 10)).isInstanceOf(BraidException.class);
     }
 
     /** One node's disk goes back in time, and the other two are emptied. */

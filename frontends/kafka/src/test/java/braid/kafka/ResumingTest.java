@@ -1,6 +1,6 @@
 package braid.kafka;
 
-import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -113,7 +113,7 @@ class ResumingTest extends ClusterFixture {
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
             assertThat(errorOf(wire, "passed", 5)).isEqualTo(Errors.NONE);
             replaceFeed("passed", "beneath", 1);
-            assertThat(errorOf(wire, "passed", ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
+            assertThat(errorOf(wire, "passed", LEAST_JUMP + 5)).isEqualTo(Errors.NONE);
         }
     }
 
@@ -151,10 +151,10 @@ class ResumingTest extends ClusterFixture {
                     "a refusal", () -> catchThrowable(() -> consumer.commitSync(stale)) instanceof KafkaException);
         }
         try (var consumer = member("remade", "remade")) {
-            assertThat(offsets(consumer, 30)).isEqualTo(range(ERA_OFFSETS, ERA_OFFSETS + 30));
+            assertThat(offsets(consumer, 30)).isEqualTo(range(LEAST_JUMP, LEAST_JUMP + 30));
             consumer.commitSync();
             assertThat(consumer.committed(Set.of(partition)).get(partition).offset())
-                    .isEqualTo(ERA_OFFSETS + 30);
+                    .isEqualTo(LEAST_JUMP + 30);
         }
     }
 
@@ -165,8 +165,8 @@ class ResumingTest extends ClusterFixture {
         for (int era = 1; era <= 2; era++) {
             replaceFeed("kept", "base", 1);
             try (Wire wire = new Wire(cluster.nodes.kafkaAddress(era))) {
-                assertThat(errorOf(wire, "kept", era * ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
-                assertThat(errorOf(wire, "kept", (era - 1) * ERA_OFFSETS + 5))
+                assertThat(errorOf(wire, "kept", era * LEAST_JUMP + 5)).isEqualTo(Errors.NONE);
+                assertThat(errorOf(wire, "kept", (era - 1) * LEAST_JUMP + 5))
                         .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
             }
         }
@@ -179,12 +179,12 @@ class ResumingTest extends ClusterFixture {
         replaceFeed("dense", "source", 1);
         TopicPartition partition = new TopicPartition("dense", 0);
         try (var consumer = cluster.consumer()) {
-            assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, ERA_OFFSETS);
-            assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, ERA_OFFSETS + 10);
+            assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, LEAST_JUMP);
+            assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, LEAST_JUMP + 10);
             consumer.assign(List.of(partition));
             consumer.seekToBeginning(List.of(partition));
             assertThat(TestCluster.take(consumer, 10))
-                    .map(record -> record.offset() - ERA_OFFSETS)
+                    .map(record -> record.offset() - LEAST_JUMP)
                     .isEqualTo(range(0, 10));
         }
     }
@@ -207,7 +207,7 @@ class ResumingTest extends ClusterFixture {
                 assertThatThrownBy(() -> reconnected.commitSync(stale)).hasMessageContaining("not within the range");
             }
             assertThat(tool.committed(Set.of(partition)).get(partition).offset())
-                    .isEqualTo(ERA_OFFSETS + 10);
+                    .isEqualTo(LEAST_JUMP + 10);
         }
     }
 
@@ -231,7 +231,7 @@ class ResumingTest extends ClusterFixture {
             assertThat(answer).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         }
         try (var consumer = member("outlived", "outlived")) {
-            assertThat(offsets(consumer, 30)).isEqualTo(range(ERA_OFFSETS, ERA_OFFSETS + 30));
+            assertThat(offsets(consumer, 30)).isEqualTo(range(LEAST_JUMP, LEAST_JUMP + 30));
         }
     }
 

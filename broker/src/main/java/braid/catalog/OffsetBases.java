@@ -1,0 +1,91 @@
+package braid.catalog;
+
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
+
+import braid.catalog.Catalog.Recovery;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What is added to the positions of a stream to give its Kafka offsets. It follows from the catalog alone. See {@link
+ * braid.protocol.Numbering}.
+ *
+ * @param first the base with which the feed began
+ * @param recoveries those that have begun an era of the stream since
+ * @param bases the base of each of those eras
+ */
+public record OffsetBases(long first, List<Recovery> recoveries, List<Long> bases) {
+    /** So many feeds of one name begin far enough below 2^53, where the numbers of JavaScript stop being exact. */
+    public static final int MAX_DROPS = 200;
+
+    /** Past recoveries raise a new feed's beginning by less than this, however many they were. */
+    private static final long MAX_HEAD_START = 190 * LEAST_JUMP;
+
+    /** Releases up to 0.5.0 numbered the eras, and gave each so many offsets. */
+    private static final long NUMBERED_ERA = 1_000_000_000_000_000L;
+
+    /** Takes the shards of one stream of the feed's first layout. */
+    public static OffsetBases of(Catalog catalog, Feed feed, Collection<Integer> shards) {
+        Schema.Definition definition = catalog.get(Schema.FEED, feed.id());
+        if (definition == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "Feed '%s' has been dropped.".formatted(feed.name()));
+        }
+        return of(definition.firstEra(), definition.firstOffset(), definition.lastJump(), catalog.recoveries(), shards);
+    }
+
+    /** The numbers are those of a {@link Schema.Definition}. */
+    static OffsetBases of(
+            int firstEra, long firstOffset, long lastJump, List<Recovery> all, Collection<Integer> shards) {
+        int older =
+                lastJump == 0 ? 0 : all.stream().map(Recovery::jump).toList().lastIndexOf(lastJump) + 1;
+        List<Recovery> own = Recovery.concerning(shards, all.subList(older, all.size())).stream()
+                .filter(recovery -> firstOffset == 0 || recovery.jump() != 0)
+                .toList();
+        long first = firstEra * NUMBERED_ERA + firstOffset;
+        List<Long> bases = new ArrayList<>();
+        long base = first;
+        long shift = 0;
+        long jump = 0;
+        for (Recovery recovery : own) {
+            if (recovery.jump() == 0) {
+                base += NUMBERED_ERA;
+                shift = recovery.shift() != 0 ? recovery.shift() : shift;
+            } else if (recovery.jump() != jump) {
+                jump = recovery.jump();
+                base += jump;
+            }
+            bases.add(base + shift);
+        }
+        return new OffsetBases(first, own, bases);
+    }
+
+    /** Returns the base of the changes that are saved from now on. */
+    public long last() {
+        return bases.isEmpty() ? first : bases.get(bases.size() - 1);
+    }
+
+    /**
+     * Returns where a new feed begins, so that it shares no offset with an earlier one of its name. That may have been
+     * dropped, or lost by a restore or a recovery of the catalog.
+     */
+    public static long firstOffsetOf(Schema.UsedEras used, List<Recovery> all) {
+        if (used.count() == 0
+                && used.drops() == 0
+                && all.stream().allMatch(recovery -> recovery.jump() != 0 && recovery.shard() != Catalog.SHARD)) {
+            return 0;
+        }
+        boolean followsNumberedEras = used.count() > 0 || all.stream().anyMatch(recovery -> recovery.jump() == 0);
+        long jumps = all.stream().mapToLong(Recovery::jump).distinct().sum();
+        // Half a step keeps clear of the beginnings of numbered eras.
+        return used.drops() * LEAST_JUMP + jumps % MAX_HEAD_START + (followsNumberedEras ? LEAST_JUMP * 3 / 2 : 0);
+    }
+
+    /** Returns the jump of the last recovery that has one, or 0. */
+    public static long lastJumpOf(List<Recovery> all) {
+        return all.stream().mapToLong(Recovery::jump).reduce(0, (last, next) -> next != 0 ? next : last);
+    }
+}
