@@ -191,7 +191,12 @@ public final class Writer {
                 awaitTable(write);
                 return;
             }
-            write.placeIn(table);
+            try {
+                write.placeIn(table);
+            } catch (BraidException refusal) {
+                outcomes.fail(List.of(write), refusal);
+                return;
+            }
         }
         sessions.add(write);
     }

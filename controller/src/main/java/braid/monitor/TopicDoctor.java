@@ -4,32 +4,38 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import braid.model.Feed;
+import braid.model.Layout;
 import braid.model.Table;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.Severity;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds Kafka topics that have equally many partitions, and yet put a key in different ones. */
 final class TopicDoctor {
-    /** All that decides where a table that does not {@link Table#fits fit} a layout puts a key's hash. */
-    private record Placement(int partitions, int ranges, int firstShard) {
-        static final Placement FITTING = new Placement(0, 0, 0);
+    /** All that decides where a table that does not {@link Table#fits fit} its topic's layout puts a key's hash. */
+    private record Placement(int partitions, int ranges, boolean evenRanges, int firstShard) {
+        static final Placement EVEN = new Placement(0, 0, true, 0);
+        static final Placement WHOLE_SHARDS = new Placement(0, 0, false, 0);
+        static final Placement BY_PRODUCER = new Placement(-1, 0, false, 0);
 
         static Placement of(Table table) {
             int firstShard = table.ranges() >= table.shards() ? 0 : table.id() % table.shards();
-            return new Placement(table.partitions(), table.ranges(), firstShard);
+            return new Placement(table.partitions(), table.ranges(), table.evenRanges(), firstShard);
         }
     }
+
+    /** All that decides whether a table fits a first layout of a given size. */
+    private record Cuts(int ranges, boolean evenRanges, boolean evenLayout) {}
 
     private TopicDoctor() {}
 
@@ -39,7 +45,7 @@ final class TopicDoctor {
                 .filter(feed -> feed.prefixes().isEmpty())
                 .collect(groupingBy(feed -> feed.layouts().get(0).streams(), TreeMap::new, toList()))
                 .forEach((partitions, topics) -> {
-                    SortedSet<String> apart = apartAmong(topics, partitions);
+                    Set<String> apart = apartAmong(topics, partitions);
                     if (!apart.isEmpty()) {
                         findings.add(findingOf(apart, partitions));
                     }
@@ -47,30 +53,38 @@ final class TopicDoctor {
         return findings;
     }
 
-    private static SortedSet<String> apartAmong(List<Feed> topics, int partitions) {
-        Map<Integer, Boolean> fitsByRanges = new HashMap<>();
-        Set<Placement> placements = new HashSet<>();
-        SortedSet<String> unfit = new TreeSet<>();
+    private static Set<String> apartAmong(List<Feed> topics, int partitions) {
+        long[] evenStarts = Layout.even(partitions, topics.get(0).shards()).starts();
+        Map<Cuts, Boolean> fitsByCuts = new HashMap<>();
+        Map<Placement, Set<String>> names = new HashMap<>();
         for (Feed topic : topics) {
+            Layout layout = topic.layouts().get(0);
+            boolean even = Arrays.equals(layout.starts(), evenStarts);
+            Placement fitting = even ? Placement.EVEN : Placement.WHOLE_SHARDS;
             for (Table table : topic.tables()) {
-                boolean fits = fitsByRanges.computeIfAbsent(table.ranges(), ranges -> table.fits(partitions));
-                placements.add(fits ? Placement.FITTING : Placement.of(table));
-                if (!fits) {
-                    unfit.add(topic.name());
-                }
+                boolean fits = fitsByCuts.computeIfAbsent(
+                        new Cuts(table.ranges(), table.evenRanges(), even), cuts -> table.fits(layout));
+                Placement hashed = fits ? fitting : Placement.of(table);
+                Placement placement = table.pinned() && partitions > 1 ? Placement.BY_PRODUCER : hashed;
+                names.computeIfAbsent(placement, absent -> new HashSet<>()).add(topic.name());
             }
         }
-        return topics.size() > 1 && placements.size() > 1 ? unfit : new TreeSet<>();
+        Set<String> apart = new TreeSet<>();
+        if (topics.size() > 1 && names.size() > 1) {
+            names.remove(names.containsKey(Placement.EVEN) ? Placement.EVEN : Placement.WHOLE_SHARDS);
+            names.values().forEach(apart::addAll);
+        }
+        return apart;
     }
 
-    private static Finding findingOf(SortedSet<String> topics, int partitions) {
+    private static Finding findingOf(Set<String> topics, int partitions) {
         return new Finding(
                 Severity.NOTE,
                 Ailment.KEYS_PLACED_APART,
                 Phrases.named("topic", topics),
                 "A key's Kafka partition in %s is not the one that it has in other topics of %d partitions, so a join by partition misses rows."
                         .formatted(String.join(", ", topics), partitions),
-                "If you join them, call repartition() on each first in Kafka Streams, or write to a new table made with --streams %d."
+                "If you join them, call repartition() on both sides first in Kafka Streams, or write to a new table made with --streams %d."
                         .formatted(partitions));
     }
 }

@@ -14,8 +14,14 @@ class TopicDoctorTest {
     @Test
     void newTablesMatchWhateverTheirSizes() {
         Feed large = created(1, "large", 30_000, 4);
-        Feed view = Feed.create(70_000, 1, "view", large.tables(), List.of(), 7);
-        assertThat(TopicDoctor.examine(List.of(large, created(2, "tiny", 4, 4), created(3, "odd", 100, 7), view)))
+        Feed view = Feed.create(70_000, 1, "view", large.tables(), List.of(), 6);
+        assertThat(TopicDoctor.examine(List.of(
+                        large,
+                        created(2, "tiny", 4, 4),
+                        created(3, "odd", 100, 7),
+                        created(4, "small", 9, 7),
+                        created(5, "six", 100, 6),
+                        view)))
                 .isEmpty();
     }
 
@@ -41,6 +47,25 @@ class TopicDoctorTest {
         assertThat(TopicDoctor.examine(List.of(created(1, "wide", 4096, 4), created(2, "narrow", 2, 4))))
                 .map(Finding::subject)
                 .containsExactly("topic narrow");
+    }
+
+    @Test
+    void feedOfWholeShardsIsNamedBesideATableWhoseStreamsCutShards() {
+        Feed view =
+                Feed.create(70_000, 1, "view", created(1, "large", 30_000, 4).tables(), List.of(), 7);
+        assertThat(TopicDoctor.examine(List.of(created(3, "odd", 100, 7), view)))
+                .map(Finding::subject)
+                .containsExactly("topic view");
+    }
+
+    @Test
+    void pinnedTablesAreNamedOnlyBesideAHashedOne() {
+        Feed one = feedOf(Table.createPinned(1, "one", 4, SHARDS), 4);
+        Feed other = feedOf(Table.createPinned(2, "other", 4, SHARDS), 4);
+        assertThat(TopicDoctor.examine(List.of(one, other))).isEmpty();
+        assertThat(TopicDoctor.examine(List.of(one, other, created(3, "hashed", 100, 4))))
+                .map(Finding::subject)
+                .containsExactly("topics one, other");
     }
 
     private static Feed created(int id, String name, int partitions, int streams) {

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>4: there is no key, and the change belongs to this partition. Its sized key is empty.
  *   <li>8: which headers have a null value, as their rising indexes. Their sized values are empty.
  *   <li>16: the producer's timestamp.
+ *   <li>32: the partition that the producer chose for a change with a key. Only a pinned {@link Table} heeds it.
  * </ul>
  *
- * <p>Only Kafka's records have the last three. An instance is a reusable window onto one change, so that reading
+ * <p>Only Kafka's records have the last four. An instance is a reusable window onto one change, so that reading
  * allocates nothing.
  */
 public final class ChangeFormat {
@@ -31,6 +32,7 @@ public final class ChangeFormat {
     private static final int NO_KEY = 4;
     private static final int NULL_HEADERS = 8;
     private static final int TIMESTAMP = 16;
+    private static final int PARTITION = 32;
 
     /** The most that the flags and the sizes of a key, a value and headers take. */
     private static final int FRAMING_BYTES = 10;
@@ -88,6 +90,15 @@ public final class ChangeFormat {
             out.writeSized(nullHeaders);
         }
         writeNumber(out, timestamp);
+    }
+
+    /** Has the Kafka record that was written last, at {@code start}, name its partition though it has a key. */
+    public static void pinRecord(ByteWriter out, int start, int partition) {
+        byte[] written = out.view().array();
+        if ((written[start] & NO_KEY) == 0) {
+            written[start] |= PARTITION;
+            writeNumber(out, partition);
+        }
     }
 
     /** Returns a checksum of some changes without their timestamps, which kafkajs takes anew when it retries. */
@@ -153,7 +164,11 @@ public final class ChangeFormat {
         return (flags & NO_KEY) == 0;
     }
 
-    /** Returns the partition that a change without a key names. */
+    boolean namesPartition() {
+        return (flags & (NO_KEY | PARTITION)) != 0;
+    }
+
+    /** Returns the partition that the change names, if it {@linkplain #namesPartition does}. */
     int chosenPartition() {
         return chosenPartition;
     }
@@ -258,7 +273,7 @@ public final class ChangeFormat {
                 headersOffset = offset;
                 headersLength = length;
             }
-            case NO_KEY -> chosenPartition = (int) numberAt(offset, length);
+            case NO_KEY, PARTITION -> chosenPartition = (int) numberAt(offset, length);
             case NULL_HEADERS -> nullHeaders = new Bytes(array, offset, length);
             case TIMESTAMP -> {
                 timestampStart = sectionStart;

@@ -69,13 +69,20 @@ public record Feed(
         }
     }
 
-    /** Returns a new feed, in which each stream's home is the middle one of its shards. */
+    /**
+     * Returns a new feed. Its streams get equal shares of the keys if its tables fit that, and otherwise whole shards.
+     * A stream's home is the middle one of its shards, or in a pinned table's own feed the only one that has its changes.
+     */
     public static Feed create(
             int id, long identity, String name, List<Table> tables, List<String> prefixes, int streams) {
-        int shards = tables.get(0).shards();
-        Layout layout = Layout.first(streams, shards);
+        Table table = tables.get(0);
+        int shards = table.shards();
+        Layout even = Layout.even(streams, shards);
+        Layout layout = tables.stream().allMatch(each -> each.fits(even)) ? even : Layout.first(streams, shards);
         List<Integer> homes = IntStream.range(0, streams)
-                .mapToObj(s -> (int) ((layout.starts()[s] + layout.endOf(s, shards) - 1) / 2 / Table.SLOTS_PER_SHARD))
+                .mapToObj(s -> table.pinned() && table.id() == id
+                        ? table.shardOf(s)
+                        : (int) ((layout.starts()[s] + layout.endOf(s, shards) - 1) / 2 / Table.SLOTS_PER_SHARD))
                 .toList();
         return new Feed(
                 id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of());

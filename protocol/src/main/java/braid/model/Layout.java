@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,25 @@ import org.jspecify.annotations.Nullable;
  * @param owners the stream of each range
  */
 public record Layout(long version, long since, int streams, long[] starts, int[] owners) {
-    /** Returns a feed's first layout: whole shards for each stream, or with more streams than shards, part of one. */
+    /** Returns a first layout with whole shards for each stream, or with more streams than shards, part of one. */
     public static Layout first(int streams, int shards) {
+        return startingAt(streams, stream -> firstStartOf(stream, streams, shards));
+    }
+
+    /** Returns a first layout with equally many slots for each stream. It is {@link #first} if one number divides the other. */
+    public static Layout even(int streams, int shards) {
+        return startingAt(streams, stream -> evenStartOf(stream, streams, shards));
+    }
+
+    private static Layout startingAt(int streams, IntToLongFunction startOfStream) {
         long[] starts = new long[streams];
-        Arrays.setAll(starts, stream -> firstStartOf(stream, streams, shards));
+        Arrays.setAll(starts, startOfStream);
         return new Layout(
                 0, Stamps.NONE, streams, starts, IntStream.range(0, streams).toArray());
+    }
+
+    static long evenStartOf(long stream, long streams, long shards) {
+        return stream * shards * Table.SLOTS_PER_SHARD / streams;
     }
 
     /** Returns the slot at which a stream of a {@link #first} layout starts, or for {@code streams} the end of all. */

@@ -3,6 +3,7 @@ package braid.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.wire.Bytes;
+import java.math.BigInteger;
 import java.util.Arrays;
 import net.jpountz.xxhash.XXHash32;
 import net.jpountz.xxhash.XXHashFactory;
@@ -11,16 +12,28 @@ import net.jpountz.xxhash.XXHashFactory;
  * A named set of partitions, and the arithmetic that leads from a key to its partition, slot and shard.
  *
  * <p>Each shard spans {@link #SLOTS_PER_SHARD} slots. A {@link Layout} divides slots, so it needs no line for each
- * table or partition. A key's hash points at a slot, the same in every table. The slots are cut into <em>ranges</em>, as
- * a first layout of so many streams would cut them. Each range has its share of the partitions, and a key takes one of
- * the range that it points at. So in any layout that cuts no range, a key has the same stream in every table.
+ * table or partition. A key's hash points at a slot, the same in every table. The slots are cut into <em>ranges</em>.
+ * Each range has its share of the partitions, and a key takes one of the range that it points at. So in any layout that
+ * cuts no range, a key has the same stream in every table.
  *
  * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
  * @param shards the cluster's number of shards
  * @param ranges 0 for a table from release 0.3.0 or earlier. That is one range, which starts at a shard that differs
  *     between tables and wraps around.
+ * @param evenRanges whether the ranges are cut as by {@link Layout#even}. Tables from release 0.5.0 or earlier have them
+ *     as by {@link Layout#first}.
+ * @param pinned whether each change stays in the partition that its producer names, and no key is hashed. Each partition
+ *     is then the stream of that number in the first layout of the table's own feed, and so one Kafka partition.
  */
-public record Table(int id, String name, int partitions, String delimiter, int shards, int ranges) {
+public record Table(
+        int id,
+        String name,
+        int partitions,
+        String delimiter,
+        int shards,
+        int ranges,
+        boolean evenRanges,
+        boolean pinned) {
     public static final long SLOTS_PER_SHARD = 1 << 20;
 
     /** How many of a hash's values point at one slot, if there is one shard. */
@@ -30,27 +43,48 @@ public record Table(int id, String name, int partitions, String delimiter, int s
 
     /** Makes a table without ranges. */
     public Table(int id, String name, int partitions, String delimiter, int shards) {
-        this(id, name, partitions, delimiter, shards, 0);
+        this(id, name, partitions, delimiter, shards, 0, false, false);
     }
 
     /**
-     * Returns a new table whose ranges fit a first layout of so many streams, if it has a partition for each. With a
-     * partition for each shard, they also fit every first layout of whole shards.
+     * Returns a new table that hashes keys, and whose ranges fit an even layout of so many streams if it has a partition
+     * for each. With enough partitions, they also fit every layout of whole shards.
      */
     public static Table create(int id, String name, int partitions, String delimiter, int shards, int streams) {
-        // A shard has this many streams or one more. Ranges that fit both are all alike, and so are their partitions.
-        long fewest = streams / shards;
-        long alike = shards * Math.max(1, streams % shards == 0 ? fewest : fewest * (fewest + 1));
-        int ranges = (int) (alike <= partitions ? alike : Math.min(streams, partitions));
-        return new Table(id, name, partitions, delimiter, shards, ranges);
+        int commonFactor =
+                BigInteger.valueOf(shards).gcd(BigInteger.valueOf(streams)).intValue();
+        long fittingBoth = (long) shards * streams / commonFactor;
+        int ranges = (int) (fittingBoth <= partitions ? fittingBoth : Math.min(streams, partitions));
+        return new Table(id, name, partitions, delimiter, shards, ranges, true, false);
     }
 
-    /** Returns the partition of a change's key, or the one that a change without a key names. */
+    /** Returns a new table that keeps each change in the partition that its producer names. */
+    public static Table createPinned(int id, String name, int partitions, int shards) {
+        return new Table(id, name, partitions, "", shards, partitions, true, true);
+    }
+
+    /** Returns the partition in which a change is saved. Throws if the table is pinned and the change names none of its own. */
     public int partitionOf(ChangeFormat change) {
-        return change.hasKey() ? partitionOf(change.key()) : Math.floorMod(change.chosenPartition(), partitions);
+        if (!pinned) {
+            return change.hasKey() ? partitionOf(change.key()) : Math.floorMod(change.chosenPartition(), partitions);
+        }
+        if (!change.namesPartition()) {
+            throw lackOfPartition();
+        }
+        if (change.chosenPartition() < 0 || change.chosenPartition() >= partitions) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Table '%s' has the partitions 0 to %d, and a change names %d."
+                            .formatted(name, partitions - 1, change.chosenPartition()));
+        }
+        return change.chosenPartition();
     }
 
+    /** Returns the partition of a key's hash. Throws if the table is pinned. */
     public int partitionOf(Bytes key) {
+        if (pinned) {
+            throw lackOfPartition();
+        }
         long hash = hashOf(key, hashedLength(key));
         if (ranges == 0) {
             return (int) ((hash * partitions) >>> Integer.SIZE);
@@ -70,7 +104,8 @@ public record Table(int id, String name, int partitions, String delimiter, int s
     }
 
     public int shardOf(int partition) {
-        if (ranges >= shards) { // Then each range lies within a shard, which spares most of the divisions.
+        if (evenRanges ? ranges % shards == 0 : ranges >= shards) {
+            // Each range lies within a shard, which spares most of the divisions.
             return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
         }
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
@@ -96,26 +131,37 @@ public record Table(int id, String name, int partitions, String delimiter, int s
         return (int) ((lowest + ((hashOf(text, text.length()) * count) >>> Integer.SIZE)) % partitions);
     }
 
-    /** Returns whether a first layout of so many streams gives each key the stream that its hash points at. */
-    public boolean fits(int streams) {
-        return streams == 1
-                || (ranges > 0
-                        && Arrays.stream(Layout.first(streams, shards).starts())
-                                .allMatch(start -> rangeAt(start).firstSlot == start));
+    /** Returns whether a layout cuts no range, and so gives each key the stream that its hash points at. */
+    public boolean fits(Layout layout) {
+        return layout.streams() == 1
+                || (ranges > 0 && Arrays.stream(layout.starts()).allMatch(start -> rangeAt(start).firstSlot == start));
+    }
+
+    private BraidException lackOfPartition() {
+        return new BraidException(
+                ErrorCode.INVALID_ARGUMENT,
+                ("Table '%s' is partitioned by its producers, as is every topic that a Kafka client creates, and this"
+                                + " write names no partition. Write to it with a Kafka client. For a table that all clients"
+                                + " can write, run 'braid table create' before a Kafka client creates the topic.")
+                        .formatted(name));
     }
 
     private record Range(long firstSlot, long slots, long firstPartition, long partitions) {}
 
     private Range rangeAt(long slot) {
-        return range(Layout.firstStreamOf(slot, ranges, shards));
+        return range(evenRanges ? Layout.shareOf(slot, ranges, slots()) : Layout.firstStreamOf(slot, ranges, shards));
+    }
+
+    private long firstSlotOf(long range) {
+        return evenRanges ? Layout.evenStartOf(range, ranges, shards) : Layout.firstStartOf(range, ranges, shards);
     }
 
     private Range range(long index) {
-        long firstSlot = Layout.firstStartOf(index, ranges, shards);
+        long firstSlot = firstSlotOf(index);
         long firstPartition = index * partitions / ranges;
         return new Range(
                 firstSlot,
-                Layout.firstStartOf(index + 1, ranges, shards) - firstSlot,
+                firstSlotOf(index + 1) - firstSlot,
                 firstPartition,
                 (index + 1) * partitions / ranges - firstPartition);
     }

@@ -17,11 +17,14 @@ public record ChangeInput(Bytes encoded) {
         this(encode(key, value, headers));
     }
 
-    /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key, it goes to a partition of that number. */
+    /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key or in a pinned table, it goes to the partition of that number. */
     static ChangeInput ofRecord(
             @Nullable Bytes key, int partition, @Nullable Bytes value, List<Header> headers, long timestamp) {
         ByteWriter out = new ByteWriter();
         ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), Bytes.EMPTY, timestamp);
+        if (partition >= 0) {
+            ChangeFormat.pinRecord(out, 0, partition);
+        }
         ChangeInput record = new ChangeInput(Bytes.of(out.toArray()));
         record.decode().validate();
         return record;
