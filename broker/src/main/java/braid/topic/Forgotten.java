@@ -21,7 +21,7 @@ import net.jpountz.xxhash.XXHashFactory;
  * When the oldest hashes make way for new ones, a timestamp still covers their records.
  */
 final class Forgotten {
-    private static final String BUCKETS = "intake/next/";
+    private static final String BUCKETS = "next/";
     private static final int BUCKET_COUNT = 256;
     private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
@@ -30,10 +30,12 @@ final class Forgotten {
     private record Bucket(long[] hashes, long latest) {}
 
     private final Shard shard;
+    private final String prefix;
     private final Map<String, Bucket> changed = new TreeMap<>();
 
-    Forgotten(Shard shard) {
+    Forgotten(Shard shard, String prefix) {
         this.shard = shard;
+        this.prefix = prefix;
     }
 
     /** Notes a mark, and a timestamp that none of its records exceeds. */
@@ -93,8 +95,8 @@ final class Forgotten {
                         : Records.decode(Bucket.class, requireNonNull(stored.value())));
     }
 
-    private static String keyOf(long hash) {
-        return BUCKETS + Math.floorMod(hash, BUCKET_COUNT);
+    private String keyOf(long hash) {
+        return prefix + BUCKETS + Math.floorMod(hash, BUCKET_COUNT);
     }
 
     private static long hashOf(String mark, int epoch, int sequence, long loss) {

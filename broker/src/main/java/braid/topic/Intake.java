@@ -53,7 +53,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Producers} tell the producers.
  */
 final class Intake {
-    private static final String HEAD = "intake/head";
+    private static final String PREFIX = "intake/";
+    private static final String HEAD = PREFIX + "head";
 
     /** One round is forwarded while the next is committed. Beyond that, rounds grow instead. */
     private static final int OPEN_ROUNDS = 2;
@@ -153,7 +154,7 @@ final class Intake {
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.newProducers = newProducers;
-        this.producers = new Producers(context, shard, newProducers);
+        this.producers = new Producers(context, shard, PREFIX, newProducers);
         this.introductions = new Introductions(context, shard.id(), this::onIntroduced);
         this.head = readHead();
         this.startedAt = context.loop().nowMicros() - head.uptime;
@@ -288,14 +289,14 @@ final class Intake {
                     .filter(index -> behind || all.get(index).concerns(shard.id()))
                     .max()
                     .orElse(-1);
-            puts.add(Producers.lossOfMarks(uptime(), throughOwn + 1));
+            puts.add(producers.lossOfMarks(uptime(), throughOwn + 1));
         }
         news.stream()
                 .filter(recovery ->
                         IntStream.range(0, context.catalog().shards()).anyMatch(recovery::concerns))
                 .mapToInt(all::lastIndexOf)
                 .max()
-                .ifPresent(last -> puts.add(Producers.lossOfChanges(uptime(), last + 1)));
+                .ifPresent(last -> puts.add(producers.lossOfChanges(uptime(), last + 1)));
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches().stream()
                     .filter(part -> !own && !recovered.test(part.shard()))
@@ -559,7 +560,7 @@ final class Intake {
         refuseAll(retry);
         committing = false;
         if (!closed) {
-            producers = new Producers(context, shard, newProducers);
+            producers = new Producers(context, shard, PREFIX, newProducers);
             load();
         }
     }

@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
 final class Producers {
-    private static final String MARKS = "intake/mark/";
-    private static final String LOST_CHANGES = "intake/lost/changes";
-    private static final String LOST_MARKS = "intake/lost/marks";
+    private static final String MARKS = "mark/";
+    private static final String LOST_CHANGES = "lost/changes";
+    private static final String LOST_MARKS = "lost/marks";
 
     /** As many as a producer may have in flight on one connection. */
     static final int RECENT_BATCHES = 5;
@@ -132,6 +132,7 @@ final class Producers {
 
     private final NodeContext context;
     private final Shard shard;
+    private final String prefix;
     private final NewProducers newProducers;
     private final Forgotten forgotten;
     private final Gaps gaps = new Gaps();
@@ -139,12 +140,14 @@ final class Producers {
     private int marks;
     private long sweptAt = -SWEEP_MICROS;
 
-    Producers(NodeContext context, Shard shard, NewProducers newProducers) {
+    /** Keeps its registers under a prefix. */
+    Producers(NodeContext context, Shard shard, String prefix, NewProducers newProducers) {
+        this.prefix = prefix;
         this.newProducers = newProducers;
         this.context = context;
         this.shard = shard;
-        this.forgotten = new Forgotten(shard);
-        this.marks = shard.registers().under(MARKS).size();
+        this.forgotten = new Forgotten(shard, prefix);
+        this.marks = shard.registers().under(prefix + MARKS).size();
     }
 
     /** Returns an id. It is random because anything counted is counted again after a restore. */
@@ -158,13 +161,13 @@ final class Producers {
     }
 
     /** Returns the put after which no earlier mark proves that a batch is saved. */
-    static Put lossOfChanges(long now, int recoveries) {
-        return new Put(LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+    Put lossOfChanges(long now, int recoveries) {
+        return new Put(prefix + LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
     }
 
     /** The same, but nor does an earlier mark, or the lack of one, prove that a batch is not saved. */
-    static Put lossOfMarks(long now, int recoveries) {
-        return new Put(LOST_MARKS, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+    Put lossOfMarks(long now, int recoveries) {
+        return new Put(prefix + LOST_MARKS, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
     }
 
     /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
@@ -249,8 +252,9 @@ final class Producers {
         changed.clear();
     }
 
-    private static String keyOf(ProducerBatch batch) {
-        return MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
+    /** Returns the key of a batch's mark. */
+    String keyOf(ProducerBatch batch) {
+        return prefix + MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
     }
 
     /** Returns the mark to judge a batch by, or throws if a loss has left none that can be believed. */
@@ -259,8 +263,8 @@ final class Producers {
             return changed.get(key);
         }
         Register stored = shard.registers().get(key);
-        Register lostMarks = shard.registers().get(LOST_MARKS);
-        Register lostChanges = shard.registers().get(LOST_CHANGES);
+        Register lostMarks = shard.registers().get(prefix + LOST_MARKS);
+        Register lostChanges = shard.registers().get(prefix + LOST_CHANGES);
         if (stored == null) {
             boolean goesOn =
                     batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
@@ -428,7 +432,7 @@ final class Producers {
         if (marks <= FEW_MARKS) {
             return;
         }
-        List<Register> oldestFirst = shard.registers().under(MARKS).stream()
+        List<Register> oldestFirst = shard.registers().under(prefix + MARKS).stream()
                 .filter(register -> !changed.containsKey(register.key()))
                 .sorted(Comparator.comparingLong(Register::stamp))
                 .toList();
@@ -467,7 +471,7 @@ final class Producers {
     /** Returns the stamp of the entry that recorded the last loss, or 0. */
     private long lastLoss() {
         return Stream.of(LOST_MARKS, LOST_CHANGES)
-                .map(shard.registers()::get)
+                .map(key -> shard.registers().get(prefix + key))
                 .filter(Objects::nonNull)
                 .mapToLong(Register::stamp)
                 .max()
