@@ -36,6 +36,10 @@ final class Coordinator {
     private final NodeContext context;
     private final Passes passes;
     final Sessions sessions = new Sessions(member -> answer(member, true));
+
+    /** Null until a worker asks for a page. */
+    PageChecks.@Nullable Findings findings;
+
     private int ticksSinceWrite;
     private boolean refreshing;
     private boolean stopped;
@@ -248,7 +252,8 @@ final class Coordinator {
                 reports,
                 sessions.mayInherit(group, member),
                 committed,
-                Losses.logEndOf(shard));
+                Losses.logEndOf(shard),
+                context.catalog().recoveries().size());
     }
 
     /** A worker can see a resize before this node's copy of the catalog does. */

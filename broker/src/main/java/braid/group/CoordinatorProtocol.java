@@ -1,15 +1,21 @@
 package braid.group;
 
+import braid.link.LinkProtocol.Failure;
+import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.Token;
 import braid.peer.ToShard;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.ToGroup;
+import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.Stretch;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a client's request gets from the node that it asked to the leader of a group's shard. Tags 200 and 201. */
+/** How a client's request gets from the node that it asked to the leader of a group's shard, and what that asks of other shards. Tags 200, 201 and 480 to 482. */
 public final class CoordinatorProtocol implements Vocabulary.Protocol {
     /**
      * Answered as the request itself is.
@@ -23,4 +29,21 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
 
     @Tag(201)
     public record ListInShard(int shard) implements ToShard<GroupList> {}
+
+    /** Asks for the stamp up to which retention has trimmed a shard. */
+    @Tag(480)
+    public record ReadTrimmed(int shard) implements ToShard<Stamped> {}
+
+    /** Asks which of some readers would get {@code CURSOR_EXPIRED} from a shard. */
+    @Tag(481)
+    public record FindExpired(int shard, List<Unread> unread) implements ToShard<FoundExpired> {}
+
+    /** What one stream's reader has yet to get from the shard, up to its next hand-off. */
+    public record Unread(PartitionSet partitions, Position after, long earliestAt, Stretch stretch) {}
+
+    @Tag(482)
+    public record FoundExpired(List<Expired> expired) implements Message {}
+
+    /** The refusal for the reader at this place in the request. */
+    public record Expired(int index, Failure failure) {}
 }

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.link.Request;
 import braid.model.Feed;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The view that monitoring has of groups. Unlike a client's, it never waits for a shard to find a leader. */
 public final class GroupProbe {
+    private final Catalog catalog;
     private final LagMeter lagMeter;
     private final LostCheckpoints lostCheckpoints;
 
     /** Makes the probe of one round, which takes over what still holds from the round before. */
     public GroupProbe(
             NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable GroupProbe previous) {
+        this.catalog = context.catalog();
         this.lagMeter = new LagMeter(context, counter, previous == null ? null : previous.lagMeter);
         this.lostCheckpoints = new LostCheckpoints(context, previous == null ? null : previous.lostCheckpoints);
     }
@@ -41,7 +44,7 @@ public final class GroupProbe {
 
     /** Adds the lag to the answer to {@link #show}. */
     public CompletableFuture<GroupStatus> measure(Message shown) {
-        return lagMeter.measure((GroupStatus) shown);
+        return lagMeter.measure((GroupStatus) shown).thenApply(status -> Statuses.withLaterStreams(status, catalog));
     }
 
     /** Marks the streams whose checkpoints lie in a lost history. Unlike the rest, it waits for shards without a leader. */

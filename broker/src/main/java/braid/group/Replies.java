@@ -7,6 +7,7 @@ import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.LogEnd;
+import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
@@ -26,7 +27,8 @@ final class Replies {
             Reports reports,
             boolean mayInherit,
             boolean committed,
-            LogEnd logEnd) {
+            LogEnd logEnd,
+            int recoveries) {
         List<Grant> grants = new ArrayList<>();
         boolean moreToCome = mayInherit;
         for (int stream = 0; stream < stored.seats().size(); stream++) {
@@ -37,7 +39,17 @@ final class Replies {
             }
             moreToCome |= seat.heir() == member && seat.isRevoked();
         }
-        return new Synced(revision, grants, stored.seats().size(), moreToCome, committed, logEnd);
+        Member joined = stored.member(member);
+        return new Synced(
+                revision,
+                grants,
+                stored.seats().size(),
+                moreToCome,
+                committed,
+                logEnd,
+                recoveries,
+                joined == null ? 0 : joined.sessionMillis(),
+                List.of());
     }
 
     /** Returns whether a reply would tell a worker something that its request shows it does not know. */

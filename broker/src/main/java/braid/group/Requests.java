@@ -21,9 +21,11 @@ import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.shard.Shard;
@@ -45,15 +47,18 @@ final class Requests {
     private final Shards shards;
     private final Coordinators coordinators;
     private final Losses losses;
+    private final PageChecks pages;
 
     Requests(NodeContext context, Shards shards, Coordinators coordinators) {
         this.context = context;
         this.shards = shards;
         this.coordinators = coordinators;
         this.losses = new Losses(context);
+        this.pages = new PageChecks(context.loop(), context.catalog(), context.leaders());
     }
 
     void start() {
+        pages.serve(shards);
         shards.serve(Forward.class, (shard, forward) -> answer(shard, forward).thenApply(Message.class::cast));
         shards.serve(
                 ListInShard.class, (shard, list) -> shard.close(Stamps.NONE).thenApply(current -> list(shard)));
@@ -89,8 +94,7 @@ final class Requests {
         }
         if (request instanceof Sync sync) {
             return losses.check(coordinator, sync)
-                    .thenCompose(sound ->
-                            coordinators.of(shards.led(shard.id()), name).sync(sync));
+                    .thenCompose(sound -> sync(coordinators.of(shards.led(shard.id()), name), sync));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
@@ -106,6 +110,11 @@ final class Requests {
             return writeKafka(coordinator, write, permit);
         }
         return show(coordinator, permit, forward.fromMemory());
+    }
+
+    private CompletableFuture<Synced> sync(Coordinator coordinator, Sync sync) {
+        CompletableFuture<Synced> answer = coordinator.sync(sync);
+        return sync.purpose() == Purpose.READ ? answer.thenCompose(synced -> pages.check(coordinator, synced)) : answer;
     }
 
     /** An operator may just have accepted new groups. While the catalog is down, the doubt stays. */

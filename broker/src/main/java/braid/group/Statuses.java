@@ -1,6 +1,7 @@
 package braid.group;
 
 import braid.catalog.Catalog;
+import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
@@ -51,6 +52,25 @@ final class Statuses {
                     Lag.NONE));
         }
         return new GroupStatus(group.summary(name), streams);
+    }
+
+    /**
+     * Adds the streams that this node knows and a coordinator did not, with an unknown lag. That coordinator is cut from the catalog,
+     * and without them its group would seem caught up.
+     */
+    static GroupStatus withLaterStreams(GroupStatus status, Catalog catalog) {
+        List<StreamStatus> streams = new ArrayList<>(status.streams());
+        Cursor first = streams.isEmpty() ? null : streams.get(0).cursor();
+        Feed feed = first == null ? null : catalog.feed(streams.get(0).feed());
+        if (first == null || first.stream() < 0 || feed == null || feed.identity() != first.feedIdentity()) {
+            return status;
+        }
+        Lag unknown = new Lag(0, 0, "The group's coordinator has not heard of the last resize yet.");
+        for (int stream = streams.size(); stream < feed.homes().size(); stream++) {
+            Cursor start = new Cursor(feed.identity(), stream, Position.START, first.recoveries());
+            streams.add(new StreamStatus(feed.name(), stream, "", start, -1, stream >= feed.streams(), null, unknown));
+        }
+        return new GroupStatus(status.group(), streams);
     }
 
     /** Readers over HTTP report no waits. They commit their arrival at a hand-off. */

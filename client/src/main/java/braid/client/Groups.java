@@ -117,11 +117,22 @@ public final class Groups {
     /** Returns one of those, or with {@link View#WHOLE_FEED} the only checkpoint of a group that reads the whole feed. */
     public CompletableFuture<Cursor> checkpoint(String group, String feed, int stream, @Nullable Start ifNew) {
         return advance(group, feed, kindFor(stream), ifNew, List.of())
-                .thenApply(all -> all.stream()
+                .thenCompose(all -> all.stream()
                         .filter(cursor -> cursor.stream() == stream)
                         .findAny()
-                        .orElseThrow(() -> new BraidException(
-                                ErrorCode.NOT_FOUND, "The group's streams are 0 to " + (all.size() - 1) + ".")));
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> refuseStream(group, feed, stream)));
+    }
+
+    private CompletableFuture<Cursor> refuseStream(String group, String feed, int stream) {
+        return client.describe(feed)
+                .thenCompose(now -> stream >= 0 && stream < now.homes().size()
+                        ? Futures.refused(
+                                ErrorCode.UNAVAILABLE,
+                                "The coordinator of group '" + group + "' has not heard of the last resize yet.")
+                        : Futures.refused(
+                                ErrorCode.NOT_FOUND,
+                                "The group's streams are 0 to " + (now.homes().size() - 1) + "."));
     }
 
     /**

@@ -105,7 +105,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         /** Answer when the reports are durable. */
         COMMIT,
         /** The same, and end the membership. */
-        LEAVE
+        LEAVE,
+        /** As a commit, for a worker that will read one page from the checkpoints. It fails with any stream's final error. */
+        READ
     }
 
     /**
@@ -173,11 +175,28 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param moreToCome whether streams meant for this worker are still held by others, or any by a member that has
      *     not been heard since this one joined
      * @param committed for a commit or a leave, whether every report was taken
+     * @param recoveries how many restores and forced recoveries the group has been checked against. The worker must ask again before it
+     *     takes a batch that was read after a later one.
+     * @param sessionMillis for so long after the request, no stream is taken from the worker for its silence
+     * @param silent for a read, the worker's streams that need a shard which does not answer
      */
     @Tag(182)
     public record Synced(
-            long revision, List<Grant> grants, int streams, boolean moreToCome, boolean committed, LogEnd logEnd)
-            implements Message {}
+            long revision,
+            List<Grant> grants,
+            int streams,
+            boolean moreToCome,
+            boolean committed,
+            LogEnd logEnd,
+            int recoveries,
+            int sessionMillis,
+            List<Integer> silent)
+            implements Message {
+        public Synced withSilent(List<Integer> others) {
+            return new Synced(
+                    revision, grants, streams, moreToCome, committed, logEnd, recoveries, sessionMillis, others);
+        }
+    }
 
     /**
      * The right to read a stream.

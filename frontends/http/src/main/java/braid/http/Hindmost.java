@@ -3,8 +3,6 @@ package braid.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Batch;
-import braid.client.BraidClient;
-import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.host.Loop;
@@ -13,13 +11,16 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Stamps;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Chooses the streams of a page for a worker that is behind. One batch of history can fill a page, so a stream that is ahead is left out while
  * one that is far behind it has something to give. Otherwise that one could wait until its changes had expired.
+ *
+ * <p>Streams that the coordinator calls silent are never asked, and keep no others out.
  */
 final class Hindmost {
     /** Streams whose checkpoints are this close share a page. */
@@ -29,13 +30,13 @@ final class Hindmost {
     private static final long PATIENCE_MICROS = 1_000_000;
 
     private static final long OBSTACLE_CHECK_MICROS = 20_000;
-    private static final long ASK_AGAIN_MICROS = 250_000;
 
     private final Site site;
     private final Exchange exchange;
     private final Query query;
     private final Readout.Group group;
     private final List<Cursor> checkpoints;
+    private final List<Cursor> answering;
     private final long deadline;
 
     Hindmost(Site site, Exchange exchange, Query query, Readout.Group group, List<Cursor> checkpoints) {
@@ -44,78 +45,69 @@ final class Hindmost {
         this.query = query;
         this.group = group;
         this.checkpoints = checkpoints;
+        Set<Integer> silent = new HashSet<>(group.silentStreams());
+        this.answering =
+                checkpoints.stream().filter(at -> !silent.contains(at.stream())).toList();
         this.deadline = site.loop.nowMicros() + PATIENCE_MICROS;
     }
 
     /** Gives the checkpoints of the streams to read. */
-    CompletableFuture<List<Cursor>> choose() {
-        return chooseAfter(-1);
+    CompletableFuture<List<Cursor>> choose(boolean isBehind) {
+        if (!query.untilNow() || answering.size() == checkpoints.size() || answering.isEmpty()) {
+            return isBehind ? chooseAfter(-1, checkpoints) : completedFuture(checkpoints);
+        }
+        // A reader until now does not open with a silent stream. It is left to wait for that only once the others have
+        // nothing.
+        return probe(answering)
+                .thenCompose(has -> !has
+                        ? completedFuture(checkpoints)
+                        : isBehind ? chooseAfter(-1, answering) : completedFuture(answering));
+    }
+
+    /** Returns whether the choice has waited in vain. */
+    boolean isOutOfTime() {
+        return site.loop.nowMicros() >= deadline;
     }
 
     /** The streams with checkpoints up to that time have nothing to give. */
-    private CompletableFuture<List<Cursor>> chooseAfter(long idleMillis) {
-        List<Cursor> untried = checkpoints.stream()
-                .filter(at -> millis(at) > idleMillis && !site.unheard.has(at) && !site.unlocated.has(at))
-                .toList();
+    private CompletableFuture<List<Cursor>> chooseAfter(long idleMillis, List<Cursor> candidates) {
+        List<Cursor> untried =
+                answering.stream().filter(at -> millis(at) > idleMillis).toList();
         long limit = untried.stream().mapToLong(Hindmost::millis).min().orElse(0) + TOGETHER_MILLIS;
         List<Cursor> last = untried.stream().filter(at -> millis(at) <= limit).toList();
-        if (last.size() == untried.size() || site.loop.nowMicros() >= deadline) {
-            return completedFuture(checkpoints);
+        if (last.size() == untried.size() || isOutOfTime()) {
+            return completedFuture(candidates);
         }
         return probe(last)
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof BraidException refusal
-                        ? completedFuture(!refusal.isRetryable()) // The page is to meet a final refusal.
-                        : CompletableFuture.failedFuture(failure))
                 .thenCompose(has -> has
-                        ? completedFuture(checkpoints.stream()
+                        ? completedFuture(candidates.stream()
                                 .filter(at -> millis(at) <= limit)
                                 .toList())
-                        : chooseAfter(limit));
+                        : chooseAfter(limit, candidates));
     }
 
-    /** A reader until now does not open while one of its shards has no leader. */
+    /** Says whether some streams have anything to give. A final refusal counts, so that the page meets it. */
     private CompletableFuture<Boolean> probe(List<Cursor> streams) {
-        BraidClient client = exchange.client();
-        ReadOptions options = query.readOptions(Start.after(streams), site).untilNow();
-        CompletableFuture<Reader> opening = client.openReader(options);
-        CompletableFuture<Boolean> inTime = new CompletableFuture<>();
-        Loop.Timer timer = site.loop.schedule(Math.max(0, deadline - site.loop.nowMicros()), () -> {
-            keepAsking(site.loop, opening, () -> client.openReader(options), site.unlocated.begin(streams));
-            inTime.complete(false);
-        });
-        var unused = opening.whenComplete((reader, failure) -> {
-            timer.cancel();
-            inTime.complete(true);
-        });
-        return inTime.thenCompose(opened -> opened ? opening.thenCompose(this::hasAnything) : completedFuture(false));
-    }
-
-    /** Ends a silence once a reader opens, or is refused for good. */
-    private static void keepAsking(
-            Loop loop,
-            CompletableFuture<Reader> opening,
-            Supplier<CompletableFuture<Reader>> open,
-            CompletableFuture<Void> silence) {
-        Futures.whenDone(
-                loop,
-                opening,
-                reader -> {
-                    reader.close();
-                    silence.complete(null);
-                },
-                refusal -> {
-                    if (refusal.isRetryable() && !silence.isDone()) {
-                        loop.schedule(ASK_AGAIN_MICROS, () -> keepAsking(loop, open.get(), open, silence));
-                    } else {
-                        silence.complete(null);
+        CompletableFuture<Reader> opening = exchange.client()
+                .openReader(query.readOptions(Start.after(streams), site).untilNow());
+        long left = Math.max(0, deadline - site.loop.nowMicros());
+        return Futures.within(site.loop, left, opening.handle((reader, failure) -> true), false)
+                .thenCompose(inTime -> {
+                    if (inTime) {
+                        return opening.thenCompose(this::hasAnything);
                     }
-                });
+                    var unused = opening.thenAccept(Reader::close);
+                    return completedFuture(false);
+                })
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof BraidException refusal
+                        ? completedFuture(!refusal.isRetryable())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Boolean> hasAnything(Reader reader) {
         CompletableFuture<Boolean> has = new CompletableFuture<>();
         Loop.Timer timer = site.loop.every(OBSTACLE_CHECK_MICROS, () -> {
-            if (reader.obstacle() != null || site.loop.nowMicros() >= deadline) {
+            if (reader.obstacle() != null || isOutOfTime()) {
                 has.complete(false);
             }
         });

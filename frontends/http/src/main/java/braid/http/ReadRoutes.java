@@ -48,9 +48,9 @@ final class ReadRoutes {
         routes.add(GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
         routes.add(GET, "/v1/groups", ReadRoutes::list);
         routes.add(GET, "/v1/groups/{group}", ReadRoutes::show);
-        routes.add(POST, "/v1/groups/{group}/checkpoints", ReadRoutes::commit);
+        routes.add(POST, "/v1/groups/{group}/checkpoints", this::commit);
         routes.add(POST, "/v1/groups/{group}/workers", this::join);
-        routes.add(DELETE, "/v1/groups/{group}/workers", ReadRoutes::leave, "worker");
+        routes.add(DELETE, "/v1/groups/{group}/workers", this::leave, "worker");
     }
 
     /** Says which givers of a hand-off a group has not committed up to it. */
@@ -64,7 +64,12 @@ final class ReadRoutes {
     private void read(Exchange exchange) {
         Query query = Query.of(exchange);
         if (query.worker().isPresent()) {
-            new Worker(exchange, query.group().orElseThrow(), query.worker().get()).read(site, query);
+            new Worker(
+                            site,
+                            exchange,
+                            query.group().orElseThrow(),
+                            query.worker().get())
+                    .read(query);
         } else if (query.group().isPresent()) {
             readForGroup(exchange, query, query.group().get());
         } else {
@@ -176,12 +181,12 @@ final class ReadRoutes {
                 && cursor.compareTo(checkpoint) < 0;
     }
 
-    private static void commit(Exchange exchange) {
+    private void commit(Exchange exchange) {
         Body body = new Body(exchange, "feed", "cursor", "worker", "streams");
         Optional<String> worker = body.optionalText("worker");
         if (worker.isPresent()) {
             body.allow("worker", "streams");
-            exchange.reply(OK, new Worker(exchange, exchange.name(), WorkerId.parse(worker.get())).commit(body));
+            exchange.reply(OK, new Worker(site, exchange, exchange.name(), WorkerId.parse(worker.get())).commit(body));
             return;
         }
         Cursor cursor = Cursor.parse(body.allow("feed", "cursor").text("cursor"));
@@ -194,10 +199,10 @@ final class ReadRoutes {
                                 checkpoints.get(Math.max(0, cursor.stream())).toString())));
     }
 
-    private static void leave(Exchange exchange) {
+    private void leave(Exchange exchange) {
         WorkerId id = exchange.parameter("worker", WorkerId::parse)
                 .orElseThrow(() -> Exchange.invalid("Give the worker that leaves, as ?worker=ID."));
-        exchange.reply(OK, new Worker(exchange, exchange.name(), id).leave());
+        exchange.reply(OK, new Worker(site, exchange, exchange.name(), id).leave());
     }
 
     private static void list(Exchange exchange) {

@@ -29,9 +29,6 @@ final class Readout {
     /** How long a stream's status line waits for its source, which may yet refuse the cursor. */
     private static final long FIRST_WORD_MICROS = 200_000;
 
-    /** How long a page of several streams waits for a word from each. One that seems out of reach may only be slow. */
-    private static final long EVERY_WORD_MICROS = 1_000_000;
-
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
     private static final int RESUME_AFTER_MILLIS = 1_000;
@@ -43,6 +40,16 @@ final class Readout {
     interface Group {
         /** Says which givers of a hand-off the group has not committed up to it. */
         CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
+
+        /** Says whether the answer may have a batch. If not, it ends before that. */
+        default boolean mayTake(Batch batch) {
+            return true;
+        }
+
+        /** Returns the streams that a page should not be held for. */
+        default List<Integer> silentStreams() {
+            return List.of();
+        }
 
         /** Hears that the answer has no room for more. */
         default void onFull() {}
@@ -62,19 +69,11 @@ final class Readout {
     private final @Nullable Group group;
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, Place> places = new TreeMap<>();
-    private final Set<Integer> unheard = new HashSet<>();
-
-    /** The streams that began at a hand-off, which says nothing of what follows it. */
-    private final Set<Integer> beganAtHandOff = new HashSet<>();
-
-    private final long openedAt;
     private StreamFinder streams = StreamFinder.OF_BATCHES;
     private @Nullable PageEnd pageEnd;
 
-    /** The page takes no more, and only waits to hear whether a stream is refused. */
-    private boolean ending;
-
-    private boolean readerOutlivesPage;
+    /** The answer takes no more. Its group may still be adding to it. */
+    private boolean ended;
 
     /** The batch that is next, and how far it is in the answer. */
     private @Nullable Batch batch;
@@ -94,106 +93,30 @@ final class Readout {
         this.held =
                 site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
         reader.start().forEach(cursor -> places.put(cursor.stream(), Place.at(cursor)));
-        unheard.addAll(places.keySet());
-        this.openedAt = loop.nowMicros();
         exchange.onEnd(held::close);
-        exchange.onEnd(() -> {
-            if (!readerOutlivesPage) {
-                reader.close();
-            }
-        });
+        exchange.onEnd(reader::close);
     }
 
     void start() {
         exchange.when(StreamFinder.of(exchange.client(), reader, query.untilNow()), this::begin);
     }
 
-    /** Ends the answer where it is. Streams race anew for each page, so a quick one could hide another's refusal for ever. */
+    /** Ends the answer where it is. It waits for no stream: a worker's coordinator reports the refusals that come too late for a page. */
     void end(boolean finished) throws IOException {
-        if (ending || exchange.hasEnded()) {
+        if (hasEnded()) {
             return;
         }
-        if (finished || answer.changes() == 0 || awaited().isEmpty()) {
-            send(finished);
-            return;
-        }
-        ending = true;
+        ended = true;
         batch = null;
-        reader.start().stream().filter(site.unheard::has).forEach(silent -> unheard.remove(silent.stream()));
-        places.forEach((stream, place) -> {
-            if (!unheard.contains(stream)) {
-                reader.remove(stream);
-            } else if (place.handOff() != null) {
-                reader.pass(stream); // What follows is only looked at.
-            }
-        });
-        exchange.after(Math.max(0, openedAt + EVERY_WORD_MICROS - loop.nowMicros()), this::hearTheRest);
-        hearTheRest();
-    }
-
-    /** Drops the first batch of each stream that the page has not heard of, or throws its refusal. */
-    private void hearTheRest() throws IOException {
-        if (exchange.hasEnded()) {
-            return;
-        }
-        for (Batch first = reader.poll(); first != null; first = reader.poll()) {
-            hear(first);
-            if (!unheard.contains(first.stream())) {
-                reader.remove(first.stream());
-            } else if (first.handOff() != null) {
-                reader.pass(first.stream()); // A later page meets it again.
-            }
-        }
-        if (unheard.isEmpty()) {
-            send(false);
-        } else if (loop.nowMicros() - openedAt >= EVERY_WORD_MICROS) {
-            readerOutlivesPage = true;
-            listenOn(reader, site.unheard.begin(awaited()));
-            send(false);
-        } else {
-            held.set(answer.unsentBytes());
-        }
-    }
-
-    private void hear(Batch word) {
-        if (word.handOff() != null && !isArrival(reader, word.cursor())) {
-            beganAtHandOff.add(word.stream());
-        } else if (!beganAtHandOff.contains(word.stream())
-                || word.after().isBefore(word.page().to())) {
-            unheard.remove(word.stream());
-        }
-    }
-
-    /** Returns where the streams began that have not answered, and are not known to be silent. */
-    private List<Cursor> awaited() {
-        return reader.start().stream()
-                .filter(at -> unheard.contains(at.stream()) && !site.unheard.has(at))
-                .toList();
-    }
-
-    /** Ends a silence at the reader's first batch or refusal, and the reader with the silence. */
-    private static void listenOn(Reader reader, CompletableFuture<Void> silence) {
-        reader.onReady(() -> {
-            try {
-                if (reader.poll() != null) {
-                    silence.complete(null);
-                }
-            } catch (BraidException refusal) {
-                silence.complete(null); // The next page waits, and meets it.
-            }
-        });
-        var unused = silence.thenRun(reader::close);
-    }
-
-    private void send(boolean finished) throws IOException {
-        if (exchange.hasEnded()) {
-            return;
-        }
         if (group == null) {
             answer.end(place(), finished);
         } else {
             group.end(answer, places.values(), finished);
         }
+    }
+
+    private boolean hasEnded() {
+        return ended || exchange.hasEnded();
     }
 
     private void begin(StreamFinder found) {
@@ -210,7 +133,11 @@ final class Readout {
             exchange.onEnd(
                     loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> ifWritable(answer::heartbeat)))::cancel);
         } else {
-            pageEnd = new PageEnd(loop, places.keySet(), () -> exchange.attempt(() -> end(false)));
+            Set<Integer> awaited = new HashSet<>(places.keySet());
+            if (group != null) {
+                group.silentStreams().forEach(awaited::remove);
+            }
+            pageEnd = new PageEnd(loop, awaited, () -> exchange.attempt(() -> end(false)));
             exchange.onEnd(pageEnd::cancel);
         }
         exchange.onRefusal(this::onRefusal);
@@ -225,11 +152,7 @@ final class Readout {
         while (hasBatch() && exchange.isWritable() && answer.unsentBytes() < turnEnd) {
             moved |= take(requireNonNull(batch));
         }
-        if (exchange.hasEnded()) {
-            return;
-        }
-        if (ending) {
-            hearTheRest();
+        if (hasEnded()) {
             return;
         }
         if (batch == null && reader.isFinished() && !isAtHandOff()) {
@@ -256,7 +179,7 @@ final class Readout {
     }
 
     private boolean hasBatch() {
-        if (batch == null && !ending && !exchange.hasEnded()) {
+        if (batch == null && !hasEnded()) {
             batch = reader.poll();
             taken = batch == null ? taken : batch.after();
         }
@@ -265,7 +188,10 @@ final class Readout {
 
     /** Returns whether the answer has come any further. */
     private boolean take(Batch from) throws IOException {
-        hear(from);
+        if (group != null && !group.mayTake(from)) {
+            end(false);
+            return false;
+        }
         if (pageEnd != null) {
             pageEnd.onHeardOf(from.stream());
         }
@@ -312,7 +238,7 @@ final class Readout {
             return;
         }
         exchange.when(group.waitingFor(handOff), givers -> {
-            if (ending || exchange.hasEnded()) {
+            if (hasEnded()) {
                 return;
             }
             if (givers.isEmpty()) {
@@ -333,7 +259,7 @@ final class Readout {
 
     private void onRefusal(BraidException refusal) throws IOException {
         if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
-            send(false); // The refusal passes, or the next request begins with it.
+            end(false); // The refusal passes, or the next request begins with it.
         } else {
             answer.fail(refusal);
         }

@@ -27,20 +27,13 @@ final class Site {
     /** What the bodies of this loop's other requests than writes have become. They have their own limit, so that a commit never waits for writes. */
     long bodyBytes;
 
-    final Backlogs backlogs = new Backlogs();
-
-    /** Streams that have given no first batch. */
-    final Silences unheard;
-
-    /** Streams whose present end could not be found. */
-    final Silences unlocated;
+    final Backlogs backlogs;
 
     Site(FrontendContext context) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
-        this.unheard = new Silences(context);
-        this.unlocated = new Silences(context);
+        this.backlogs = new Backlogs(loop);
         this.origins = new OriginGuard(context);
         this.excerpts = new Excerpts(context);
         this.reception = new Reception(this);

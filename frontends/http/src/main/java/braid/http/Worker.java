@@ -1,6 +1,9 @@
 package braid.http;
 
+import braid.client.Batch;
+import braid.client.BraidClient;
 import braid.client.Start;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -17,7 +20,10 @@ import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.GroupProtocol.Tenure;
+import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read starts at the checkpoints of all the worker's streams. So it also says that the worker is done with earlier
  * pages, and that is when streams go to other workers. A commit counts only under the epochs of its page.
+ *
+ * <p>A page does not wait to hear from every stream. The coordinator fails the request if one of them has a final error.
  */
 final class Worker {
     /** A request that its client has given up may still be listening, and each of the two would wake the other. */
@@ -45,6 +54,15 @@ final class Worker {
     /** How long the group's checkpoints serve all of a page's streams that wait. Old ones can only make a stream wait longer. */
     private static final long REUSE_MICROS = 100_000;
 
+    /** How long a last page may wait to learn that the group has all of its feed's streams. The catalog is given up after a second. */
+    private static final long CONFIRM_MICROS = 3_000_000;
+
+    /** An empty page that waits for the coordinator to catch up is held this long, or its worker would ask without a pause. */
+    private static final long ASK_AGAIN_MICROS = 250_000;
+
+    /** After the choice of a page's streams has waited in vain, pages have all streams for this long. */
+    private static final long NO_CHOICE_MICROS = 10_000_000;
+
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
 
@@ -53,11 +71,16 @@ final class Worker {
     /** An epoch is text, since JavaScript would round it. */
     private record Progress(int stream, String epoch, String cursor) {}
 
+    private final Site site;
     private final Exchange exchange;
     private final String group;
     private final WorkerId id;
 
-    Worker(Exchange exchange, String group, WorkerId id) {
+    /** Until then the group cannot have given the worker's streams away for its silence. */
+    private long leaseEnd = Long.MIN_VALUE;
+
+    Worker(Site site, Exchange exchange, String group, WorkerId id) {
+        this.site = site;
         this.exchange = exchange;
         this.group = group;
         this.id = id;
@@ -98,26 +121,26 @@ final class Worker {
         });
     }
 
-    void read(Site site, Query query) {
-        read(site, query, List.of());
+    void read(Query query) {
+        read(query, List.of());
     }
 
-    private void read(Site site, Query query, List<Report> released) {
-        exchange.when(sync(Purpose.COMMIT, released), synced -> {
+    private void read(Query query, List<Report> released) {
+        exchange.when(sync(Purpose.READ, released), synced -> {
             List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
             if (exchange.hasEnded()) {
                 return; // The client may be at work on the answer to a later request.
             } else if (!revoked.isEmpty() && !exchange.isHead()) {
-                read(site, query, revoked);
+                read(query, revoked);
             } else if (synced.grants().isEmpty()) {
-                awaitStreams(site, query, synced);
+                awaitStreams(query, synced);
             } else {
-                open(site, query, synced);
+                open(query, synced);
             }
         });
     }
 
-    private void open(Site site, Query query, Synced synced) {
+    private void open(Query query, Synced synced) {
         List<Cursor> checkpoints = synced.grants().stream().map(Grant::start).toList();
         if (site.streamsOfWorkers + checkpoints.size() > MOST_STREAMS_ON_A_LOOP) {
             throw new BraidException(
@@ -127,26 +150,28 @@ final class Worker {
         }
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
-        Holding holding = new Holding(site, query, synced);
-        var chosen = site.backlogs.take(id.member())
-                ? new Hindmost(site, exchange, query, holding, checkpoints).choose()
-                : CompletableFuture.completedFuture(checkpoints);
-        var opened = chosen.thenCompose(streams -> {
-            if (streams.size() < checkpoints.size()) {
+        Holding holding = new Holding(query, synced);
+        Hindmost choice = new Hindmost(site, exchange, query, holding, checkpoints);
+        var opened = choice.choose(site.backlogs.take(id.member())).thenCompose(streams -> {
+            if (choice.isOutOfTime()) {
+                site.backlogs.noteAfter(NO_CHOICE_MICROS, id.member());
+            } else if (streams.size() < checkpoints.size()) {
                 site.backlogs.note(id.member());
             }
             return exchange.client().openReader(query.readOptions(Start.after(streams), site));
         });
+        CompletableFuture<Boolean> news = new CompletableFuture<>();
+        listen(synced, () -> news.complete(true));
         exchange.when(opened, reader -> {
             Readout readout = new Readout(site, exchange, query, reader, holding);
             readout.start();
-            listen(synced, () -> readout.end(false));
+            exchange.when(news, heard -> readout.end(false));
         });
     }
 
-    private void awaitStreams(Site site, Query query, Synced synced) {
+    private void awaitStreams(Query query, Synced synced) {
         Exchange.Next<Boolean> end =
-                finished -> new Holding(site, query, synced).end(Answer.in(query, exchange), List.of(), finished);
+                finished -> new Holding(query, synced).end(Answer.in(query, exchange), List.of(), finished);
         boolean finished = query.untilNow() && !synced.moreToCome();
         exchange.after(finished ? 0 : query.patienceMicros(), () -> end.take(finished));
         listen(synced, () -> end.take(false));
@@ -169,7 +194,35 @@ final class Worker {
 
     /** It names no revision, since a worker asks before each page. */
     private CompletableFuture<Synced> sync(Purpose purpose, List<Report> reports) {
-        return exchange.client().call(new Sync(group, id.member(), purpose, 0, 0, reports, id.joined()));
+        return sync(purpose, 0, reports);
+    }
+
+    private CompletableFuture<Synced> sync(Purpose purpose, int streams, List<Report> reports) {
+        BraidClient client = exchange.client();
+        long sentAt = site.loop.nowMicros();
+        return client.call(new Sync(group, id.member(), purpose, 0, streams, reports, id.joined()))
+                .thenApply(synced -> {
+                    leaseEnd = Math.max(leaseEnd, sentAt + synced.sessionMillis() * 1000L);
+                    return synced;
+                });
+    }
+
+    /** Gives a number of streams that covers every write acknowledged before the call, or fails if this node cannot be sure of one. */
+    private CompletableFuture<Integer> streamsOf(String feed) {
+        BraidClient client = exchange.client();
+        // Without the catalog's word, the shards must vouch: they refuse to locate a feed's end by an outdated layout.
+        return client.call(new Describe(feed))
+                .thenCompose(known -> known.atRest()
+                        ? CompletableFuture.completedFuture(known)
+                        : client.call(new Locate(
+                                        known.feed().id(),
+                                        IntStream.range(0, known.feed().homes().size())
+                                                .boxed()
+                                                .toList(),
+                                        Edge.LATEST))
+                                .thenCompose(located -> client.call(
+                                        new Describe(feed, false, known.feed().identity()))))
+                .thenApply(current -> current.feed().homes().size());
     }
 
     private static Map<Integer, Long> epochs(Synced synced) {
@@ -197,14 +250,13 @@ final class Worker {
 
     /** The streams that the worker had when its read began. */
     private final class Holding implements Readout.Group {
-        private final Site site;
         private final Query query;
         private final Synced synced;
         private @Nullable CompletableFuture<List<Cursor>> checkpoints;
         private long askedAt;
+        private boolean coordinatorIsBehind;
 
-        Holding(Site site, Query query, Synced synced) {
-            this.site = site;
+        Holding(Query query, Synced synced) {
             this.query = query;
             this.synced = synced;
         }
@@ -218,6 +270,18 @@ final class Worker {
             return ReadRoutes.waitingFor(checkpoints, handOff);
         }
 
+        /** After a recovery, the coordinator must have checked all streams before the worker gets a newer change of any. */
+        @Override
+        public boolean mayTake(Batch batch) {
+            coordinatorIsBehind = batch.page().lineage().recoveries() > synced.recoveries();
+            return !coordinatorIsBehind && site.loop.nowMicros() < leaseEnd;
+        }
+
+        @Override
+        public List<Integer> silentStreams() {
+            return synced.silent();
+        }
+
         @Override
         public void onFull() {
             site.backlogs.note(id.member());
@@ -225,15 +289,42 @@ final class Worker {
 
         @Override
         public void end(Answer answer, Collection<Place> places, boolean finished) throws IOException {
+            if (finished && places.size() == synced.grants().size() && !synced.moreToCome()) {
+                exchange.when(Futures.within(site.loop, CONFIRM_MICROS, groupHasAllStreams(), false), hasAll -> {
+                    coordinatorIsBehind = !hasAll;
+                    sendSoon(answer, places, hasAll);
+                });
+            } else {
+                sendSoon(answer, places, false);
+            }
+        }
+
+        /** A coordinator that is cut from the catalog lacks the streams of a later resize. It is told to look for them. */
+        private CompletableFuture<Boolean> groupHasAllStreams() {
+            return streamsOf(query.feed())
+                    .thenCompose(streams -> streams <= synced.streams()
+                            ? CompletableFuture.completedFuture(true)
+                            : sync(Purpose.COMMIT, streams, List.of()).thenApply(told -> false));
+        }
+
+        private void sendSoon(Answer answer, Collection<Place> places, boolean finished) throws IOException {
+            if (coordinatorIsBehind && answer.changes() == 0) {
+                exchange.after(ASK_AGAIN_MICROS, () -> send(answer, places, finished));
+            } else {
+                send(answer, places, finished);
+            }
+        }
+
+        private void send(Answer answer, Collection<Place> places, boolean finished) throws IOException {
+            if (exchange.hasEnded()) {
+                return;
+            }
             Map<Integer, Long> epochs = epochs(synced);
             List<Progress> streams = places.stream()
                     .map(Place::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer)
-                    .endWith(new PageEnding(
-                            new Commit(id.toString(), streams),
-                            finished && places.size() == epochs.size() && !synced.moreToCome()));
+            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished));
         }
     }
 }

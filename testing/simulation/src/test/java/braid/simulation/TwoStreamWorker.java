@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Begins stories about shard 1, with an HTTP worker whose group, node and other stream are those of shard 0. */
 final class TwoStreamWorker {
-    private final String group = IntStream.iterate(0, i -> i + 1)
+    final String group = IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "team" + i)
             .filter(name -> Groups.shardOf(name, 2) == 0)
             .findFirst()
@@ -50,25 +50,41 @@ final class TwoStreamWorker {
     JsonNode readBeforeAnOutage(boolean isLost) {
         story.start(6, 2, 20, 2);
         String read = join("10s") + "&until_now=true";
-        put("kept");
+        put(1, "kept");
         JsonNode page = call(read, "");
-        story.pass(1);
-        SimNode survivor = story.followerOf(1);
-        story.network.isolate(survivor.name());
-        put("lost");
+        SimNode survivor = writeWhatWillBeLost();
         if (isLost) {
             page = call(read, "");
         }
         assertThat(page.required("changes")).hasSize(isLost ? 2 : 1);
-        story.cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
-        story.network.blackHoleConnections(survivor.name());
-        story.network.heal();
-        story.pass(15);
+        loseAllBut(survivor);
+        story.pass(12);
         return page;
     }
 
-    private void put(String value) {
-        story.world.await(story.cluster.operator.writer().put("orders", story.keyIn(1), value));
+    /** Returns the replica of shard 1 that lacks the change. */
+    SimNode writeWhatWillBeLost() {
+        story.pass(1);
+        SimNode survivor = story.followerOf(1);
+        story.network.isolate(survivor.name());
+        put(1, "lost");
+        return survivor;
+    }
+
+    void loseAllBut(SimNode survivor) {
+        story.cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        story.network.blackHoleConnections(survivor.name());
+        story.network.heal();
+        story.pass(3);
+    }
+
+    void recover() {
+        story.world.await(ForcedRecovery.ofShard(story.cluster.operator.admin(), 1));
+        story.pass(1);
+    }
+
+    void put(int shard, String value) {
+        story.world.await(story.cluster.operator.writer().put("orders", story.keyIn(shard), value));
     }
 
     /** Returns the new worker's request for a page. */

@@ -21,6 +21,7 @@ final class WideResizeTest extends Story {
         world.await(cluster.operator.admin().resize("changes", 150));
         save(300, i -> "key" + i);
 
+        long savedAt = world.nowMicros();
         int pages = 0;
         for (int got = 0; got < 300; pages++) {
             JsonNode page = call(read, "");
@@ -29,6 +30,9 @@ final class WideResizeTest extends Story {
         }
 
         assertThat(pages).isLessThan(10);
+        assertThat(world.nowMicros() - savedAt)
+                .as("the wait of the last change")
+                .isLessThan(1_000_000);
     }
 
     private JsonNode call(String request, String body) {

@@ -2,11 +2,14 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.group.CoordinatorProtocol.FindExpired;
+import braid.group.CoordinatorProtocol.ReadTrimmed;
 import braid.model.ErrorCode;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,20 +20,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WorkersErrorsTest extends Story {
     private final TwoStreamWorker worker = new TwoStreamWorker(this);
 
-    /** The refusal comes while the page has room, after it is full, and after it would have been sent. */
+    @Test
+    void aPageWithRoomHasTheExpiryOfAStreamThatIsALittleSlower() {
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1000, 15))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    /** The stream's own refusal comes after each page is full, or after it has been sent. */
     @ParameterizedTest
-    @CsvSource({"1000, 15", "1, 15", "1000, 60"})
+    @CsvSource({"1, 15", "1000, 60", "1, 110", "1000, 110"})
     void anotherStreamsChangesDoNotHideAnExpiry(int limit, int delayMillis) {
-        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(limit, delayMillis)))
-                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        String read = worker.joinBeforeAnExpiry() + "&limit=" + limit;
+        cluster.replicasOf(1).forEach(node -> network.delay(node.name(), Duration.ofMillis(delayMillis)));
+
+        assertExpiryIsToldWithinTwoSeconds(read);
     }
 
     /** Changes that are much newer than the other stream's checkpoint make each page ask which stream is hindmost. */
     @ParameterizedTest
-    @CsvSource({"2, 0", "3, 0", "2, 10", "3, 10"})
-    void anOutageDelaysOnlyTheFirstPagesOfOtherStreams(int nodesDown, int secondsLater) {
+    @CsvSource({"2, 0, false", "3, 0, false", "2, 10, false", "3, 10, false", "2, 10, true", "3, 10, true"})
+    void anOutageDelaysNoPageOfOtherStreams(int nodesDown, int secondsLater, boolean untilNow) {
         start(6, 2, 20, 2);
-        String read = worker.join("1h") + "&limit=1";
+        String read = worker.join("1h") + "&limit=1&until_now=" + untilNow;
         save(keyIn(1));
         take(read, 1);
         List<SimNode> down = cluster.replicasOf(1).subList(0, nodesDown);
@@ -38,7 +48,7 @@ final class WorkersErrorsTest extends Story {
         pass(secondsLater);
         save(60, i -> keyIn(0));
 
-        assertThat(take(read, 30)).as("slow pages").isLessThanOrEqualTo(2);
+        assertThat(take(read, 30)).as("slow pages").isZero();
         pass(20);
         assertThat(take(read, 30)).as("slow pages").isZero();
 
@@ -49,7 +59,7 @@ final class WorkersErrorsTest extends Story {
     }
 
     @Test
-    void aStreamThatWasDownIsWaitedForOnceItAnswers() {
+    void theExpiryOfAStreamThatWasDownIsToldOnceItAnswers() {
         String read = worker.joinBeforeAnExpiry() + "&limit=1";
         List<SimNode> down = cluster.replicasOf(1);
         down.forEach(node -> node.host.crash());
@@ -60,7 +70,7 @@ final class WorkersErrorsTest extends Story {
         pass(1);
         down.forEach(node -> network.delay(node.name(), Duration.ofMillis(15)));
 
-        assertThat(SimHttp.errorIn(worker.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertExpiryIsToldWithinTwoSeconds(read);
     }
 
     @Test
@@ -78,7 +88,7 @@ final class WorkersErrorsTest extends Story {
         save(keyIn(0));
         cluster.replicasOf(1).forEach(node -> network.delay(node.name(), Duration.ofMillis(15)));
 
-        assertThat(SimHttp.errorIn(worker.call(read + "&limit=1", ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertExpiryIsToldWithinTwoSeconds(read + "&limit=1");
     }
 
     @Test
@@ -102,6 +112,67 @@ final class WorkersErrorsTest extends Story {
         pass(1);
 
         assertThat(SimHttp.errorIn(worker.commit(page))).isEqualTo(isLost ? ErrorCode.CURSOR_UNSAFE : ErrorCode.FENCED);
+    }
+
+    @Test
+    void aLostCheckpointIsToldBeforeANewerChangeOfAnotherStream() {
+        start(6, 2, 20, 2);
+        String read = worker.join("1h") + "&limit=1";
+        SimNode survivor = worker.writeWhatWillBeLost();
+        assertThat(SimHttp.errorIn(worker.commit(worker.call(read, "")))).isNull();
+        worker.loseAllBut(survivor);
+        worker.recover();
+        worker.put(0, "newer");
+        cluster.nodes.subList(1, 6).forEach(node -> network.delay(node.name(), Duration.ofMillis(110)));
+
+        assertThat(SimHttp.errorIn(worker.call(read, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+    }
+
+    @Test
+    void thousandsOfStreamsAreCheckedInAFewMessagesAndOnlyWhileAWorkerReads() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(10)), SMALL), 4_000, 2_000);
+        Write trimmed = save(keyIn(1));
+        pass(10);
+        await(() ->
+                readToEnd(reader().afterStamp(trimmed.position().stamp() - 1)).failure() != null);
+        pass(10);
+        String read = worker.join("1h") + "&wait=1s";
+        List<Object> questions = new ArrayList<>();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof ReadTrimmed || envelope.message() instanceof FindExpired) {
+                questions.add(envelope.message());
+            }
+            wire.accept(envelope, 0);
+        });
+
+        for (int page = 0; page < 3; page++) {
+            assertThat(SimHttp.errorIn(worker.call(read, ""))).isNull();
+        }
+        assertThat(questions)
+                .hasSizeLessThanOrEqualTo(3 * 2 + 1)
+                .filteredOn(FindExpired.class::isInstance)
+                .hasSize(1);
+
+        questions.clear();
+        pass(20);
+        assertThat(questions).isEmpty();
+    }
+
+    /** The other stream has a change for every page. Once the error has come, no page may follow. */
+    private void assertExpiryIsToldWithinTwoSeconds(String read) {
+        startLoad(i -> keyIn(0));
+        pass(2);
+        long deadline = world.nowMicros() + 2_000_000;
+        JsonNode page;
+        do {
+            page = worker.call(read, "");
+            assertThat(world.nowMicros()).isLessThan(deadline);
+        } while (page.has("commit") && SimHttp.errorIn(worker.commit(page)) == null);
+
+        assertThat(SimHttp.errorIn(page)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        world.runFor(deadline - world.nowMicros());
+        assertThat(SimHttp.errorIn(worker.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        stopLoad();
     }
 
     /** Reads and commits pages of one change each, and returns how many took over 200 ms. */

@@ -1,0 +1,206 @@
+package braid.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.HandOffIndexes;
+import braid.group.CoordinatorProtocol.Expired;
+import braid.group.CoordinatorProtocol.FindExpired;
+import braid.group.CoordinatorProtocol.Unread;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Layout;
+import braid.model.Position;
+import braid.model.StreamShares;
+import braid.model.View;
+import braid.peer.Leaders;
+import braid.shard.ShardProtocol.Stretch;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the checkpoints of one group that retention has passed, for workers whose pages may never hear from such a stream. It works in
+ * the background, and only while they ask for pages.
+ *
+ * <p>A checkpoint above the stamps to which its shards are trimmed costs no message. The others are sent to each shard in batches, once
+ * for each trim.
+ */
+final class ExpiryWatch {
+    private static final long ROUND_MICROS = 500_000;
+
+    /** A stream's partitions take a range for each table of the feed. */
+    private static final int RANGES_A_MESSAGE = 1_024;
+
+    private record Refusal(Cursor checkpoint, int recoveries, Failure failure) {}
+
+    /** These checkpoints had not expired in a shard that was trimmed so far. */
+    private record Kept(long trimmedThrough, Set<Cursor> checkpoints) {}
+
+    private final Loop loop;
+    private final Catalog catalog;
+    private final Leaders leaders;
+    private final ShardTrims trims;
+    private final HandOffIndexes handOffs;
+    private final Map<Integer, Refusal> refusals = new HashMap<>();
+    private final Map<Integer, Kept> keptByShard = new HashMap<>();
+    private final BitSet shardsBeingAsked = new BitSet();
+
+    /** By shard, the streams that need it, at their checkpoints or at their ends. */
+    private Map<Integer, BitSet> dependents = Map.of();
+
+    private long nextRoundAt = Long.MIN_VALUE;
+
+    ExpiryWatch(Loop loop, Catalog catalog, Leaders leaders, ShardTrims trims, HandOffIndexes handOffs) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.leaders = leaders;
+        this.trims = trims;
+        this.handOffs = handOffs;
+    }
+
+    /** Begins a round of checks, unless one has just begun. */
+    void check(GroupRecord group, Feed feed) {
+        if (loop.nowMicros() < nextRoundAt) {
+            return;
+        }
+        nextRoundAt = loop.nowMicros() + ROUND_MICROS;
+        List<Cursor> checkpoints = IntStream.range(
+                        0, Math.min(group.seats().size(), feed.homes().size()))
+                .mapToObj(group::checkpoint)
+                .toList();
+        Map<Long, BitSet> byLayout = new TreeMap<>();
+        checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet())
+                .set(at.stream()));
+        Map<Integer, BitSet> byShard = new TreeMap<>();
+        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
+        byShard.forEach((shard, streams) ->
+                checkIn(shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
+
+        BitSet all = new BitSet();
+        all.set(0, checkpoints.size());
+        addByShard(feed, feed.layout(), all, byShard);
+        all.stream()
+                .forEach(stream -> byShard.computeIfAbsent(feed.homes().get(stream), home -> new BitSet())
+                        .set(stream));
+        dependents = byShard;
+    }
+
+    /** Throws if a checkpoint is known to have expired. */
+    void requireKept(Cursor checkpoint, Feed feed) {
+        if (checkpoint.position().stamp() <= feed.keptLayouts().get(0).since()
+                && feed.isTooLate(checkpoint.stream(), checkpoint.position())) {
+            throw feed.behindHorizon(checkpoint.stream(), catalog.dates());
+        }
+        Refusal refusal = refusals.get(checkpoint.stream());
+        if (refusal != null
+                && refusal.checkpoint.equals(checkpoint)
+                && refusal.recoveries == catalog.recoveries().size()) {
+            throw refusal.failure.toException();
+        }
+    }
+
+    /** Returns the streams that need a shard which does not answer. */
+    BitSet silentStreams() {
+        BitSet silent = new BitSet();
+        dependents.forEach((shard, streams) -> {
+            if (trims.isSilent(shard)) {
+                silent.or(streams);
+            }
+        });
+        return silent;
+    }
+
+    /** Each shard has its own questions, so one that is down hides no other's answer. The next round asks it again. */
+    private void checkIn(int shard, Feed feed, List<Cursor> checkpoints) {
+        if (shardsBeingAsked.get(shard)) {
+            return;
+        }
+        shardsBeingAsked.set(shard);
+        CompletableFuture<Void> checked = trims.trimmedThrough(shard).thenCompose(trimmed -> {
+            Kept before = keptByShard.get(shard);
+            List<Cursor> below = checkpoints.stream()
+                    .filter(at -> at.position().completeStamp() < trimmed)
+                    .toList();
+            List<Cursor> unchecked = below.stream()
+                    .filter(at ->
+                            before == null || before.trimmedThrough != trimmed || !before.checkpoints.contains(at))
+                    .toList();
+            return ask(shard, feed, unchecked)
+                    .thenRun(() -> keptByShard.put(shard, new Kept(trimmed, Set.copyOf(below))));
+        });
+        Futures.whenDone(loop, checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
+    }
+
+    private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {
+        if (checkpoints.isEmpty()) {
+            return completedFuture(null);
+        }
+        int count = Math.min(
+                checkpoints.size(), Math.max(1, RANGES_A_MESSAGE / feed.tables().size()));
+        StreamShares shares = new StreamShares(feed);
+        List<Unread> batch = checkpoints.subList(0, count).stream()
+                .map(at -> unreadAfter(at, shard, feed, shares))
+                .toList();
+        int recoveries = catalog.recoveries().size();
+        return leaders.call(new FindExpired(shard, batch))
+                .thenCompose(found -> found.expired().isEmpty()
+                        ? completedFuture(null)
+                        : requireCurrent(feed).thenRun(() -> {
+                            for (Expired each : found.expired()) {
+                                Cursor at = checkpoints.get(each.index());
+                                refusals.put(at.stream(), new Refusal(at, recoveries, each.failure()));
+                            }
+                        }))
+                .thenCompose(noted -> ask(shard, feed, checkpoints.subList(count, checkpoints.size())));
+    }
+
+    /** What was trimmed may belong to a partition that the stream gave away in a move that is not known here yet. */
+    private CompletableFuture<Void> requireCurrent(Feed feed) {
+        return catalog.refresh().thenRun(() -> {
+            Feed now = catalog.feed(feed.id());
+            if (now == null || now.settled() != feed.settled()) {
+                throw new BraidException(ErrorCode.BUSY, "The streams of '" + feed.name() + "' have just moved.");
+            }
+        });
+    }
+
+    private Unread unreadAfter(Cursor at, int shard, Feed feed, StreamShares shares) {
+        Layout layout = layoutAfter(at, feed);
+        HandOff next = handOffs.of(feed)
+                .next(at.stream(), Position.passed(at.position().completeStamp()));
+        return new Unread(
+                Objects.requireNonNull(shares.of(at.stream(), layout).get(shard))
+                        .partitions(),
+                at.position(),
+                at.lineage().earliestAt(),
+                new Stretch(
+                        View.of(feed, at.stream()), layout.version(), next == null ? Long.MAX_VALUE : next.stamp()));
+    }
+
+    /** For a checkpoint at a hand-off, this is the layout beyond it. */
+    private static Layout layoutAfter(Cursor checkpoint, Feed feed) {
+        return feed.layoutAt(checkpoint.position().completeStamp() + 1);
+    }
+
+    private static void addByShard(Feed feed, Layout layout, BitSet streams, Map<Integer, BitSet> byShard) {
+        Map<Integer, BitSet> shardsOf = new HashMap<>();
+        feed.markShards(
+                layout, stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
+        shardsOf.forEach((stream, shards) -> shards.stream()
+                .forEach(shard ->
+                        byShard.computeIfAbsent(shard, key -> new BitSet()).set(stream)));
+    }
+}

@@ -1,0 +1,26 @@
+package braid.shard;
+
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.shard.ShardProtocol.Stretch;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells without a subscription whether retention has removed a change that a stream's reader has yet to get. */
+public final class ExpiryCheck {
+    private ExpiryCheck() {}
+
+    /** Fails with {@code CURSOR_EXPIRED} exactly if a {@link MergerSubscription} from this position would. */
+    public static CompletableFuture<?> requireKept(
+            Shard shard, PartitionSet partitions, Position position, long earliestAt, Stretch stretch, int recoveries) {
+        Position start = atLeast(position, shard.marks().startAt(earliestAt));
+        Position after = atLeast(start, TrimNote.nothingThrough(shard, stretch, recoveries, start));
+        long nextStamp = Math.min(after.completeStamp() + 1, Math.min(stretch.end(), shard.closedStamp()));
+        return earliestAt > shard.closedStamp()
+                ? CompletableFuture.completedFuture(null) // Where such a reader's log begins is not settled yet.
+                : shard.logs().read(partitions, after, nextStamp, 1);
+    }
+
+    private static Position atLeast(Position position, long stamp) {
+        return position.completeStamp() < stamp ? Position.endOf(stamp) : position;
+    }
+}
