@@ -61,6 +61,12 @@ final class Claims {
         return claim;
     }
 
+    /** Returns whether a fetch's claim is still unanswered. */
+    boolean isAsking(TopicPartition name) {
+        CompletableFuture<Claim> claim = fetched.get(name);
+        return claim != null && !claim.isDone();
+    }
+
     void forget(TopicPartition name) {
         fetched.remove(name);
     }

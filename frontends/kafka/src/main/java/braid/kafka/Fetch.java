@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class Fetch {
         @Nullable
         BraidException refusal;
 
+        /** Whether the answer is held for this partition's claim or its watermarks. */
         boolean awaitsEnd;
 
         Item(TopicPartition name, FetchPartition asked) {
@@ -76,6 +78,7 @@ final class Fetch {
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
     private boolean held;
+    private boolean holdsForEnds;
 
     /** Until this much more has come, another attempt is in vain. */
     private long lackingBytes;
@@ -122,6 +125,7 @@ final class Fetch {
     private PartitionData add(TopicPartition name, FetchPartition asked) {
         Item item = new Item(name, asked);
         items.add(item);
+        item.awaitsEnd = !call.connection().claims.isAsking(name); // One that an earlier fetch awaited in vain is slow.
         Futures.whenDone(
                 call.broker().loop,
                 call.connection()
@@ -131,6 +135,7 @@ final class Fetch {
                 claimed -> wakeIfParked(),
                 refusal -> {
                     item.refusal = refusal;
+                    item.awaitsEnd = false;
                     wakeIfParked();
                 });
         return item.answer;
@@ -140,12 +145,16 @@ final class Fetch {
         if (done.isDone()) {
             return;
         }
+        item.awaitsEnd = false;
         Partition partition = call.broker().cache.partition(claim);
         // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
         if (partition.has(item.asked.fetchOffset())) {
             item.position = partition.numbering.positionOf(item.asked.fetchOffset());
             item.partition = partition;
             item.place = partition.onAsked(this, call.connection(), item.position);
+            if (holdsForEnds) {
+                checkEnd(item);
+            }
         }
     }
 
@@ -169,17 +178,18 @@ final class Fetch {
     private void finishOrHold() {
         if (!held) {
             held = true;
+            holdsForEnds = true;
             items.forEach(this::checkEnd);
             if (timer != null) {
                 timer.cancel();
             }
             timer = call.broker().loop.schedule(HOLD_FOR_END_MICROS, () -> {
-                items.forEach(item -> item.awaitsEnd = false);
+                holdsForEnds = false;
                 timer = call.broker().loop.schedule(HOLD_FOR_OPENING_MICROS, this::finish);
                 attempt();
             });
         }
-        if (items.stream().noneMatch(item -> item.awaitsEnd || item.isOpening())) {
+        if (items.stream().noneMatch(item -> (holdsForEnds && item.awaitsEnd) || item.isOpening())) {
             finish();
         }
     }
@@ -189,7 +199,7 @@ final class Fetch {
         if (item.partition == null || item.place == null || item.refusal != null) {
             return;
         }
-        CompletableFuture<Void> check = item.place.checkEnd(item.chunks.bytesAtHand() > 0);
+        CompletableFuture<Void> check = item.place.awaited();
         if (check != null && !check.isDone() && !item.partition.endChecks.isOverdue(HOLD_FOR_END_MICROS)) {
             item.awaitsEnd = true;
             var unused = check.whenComplete((checked, failure) -> {
@@ -215,16 +225,22 @@ final class Fetch {
         for (Item item : items) {
             int room = (int) Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
             item.chunks = new Chunks(room, bytes == 0);
-            long end = Place.UNKNOWN_END;
+            long start = Place.UNKNOWN;
+            long end = Place.UNKNOWN;
             if (item.partition != null && item.place != null && item.refusal == null) {
                 try {
                     item.partition.read(item.position, item.chunks, encodes);
+                    start = item.partition.logStart.offset();
                     end = item.place.endToReport();
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }
             }
-            item.answer.setRecords(item.chunks).setHighWatermark(end).setLastStableOffset(end);
+            item.answer
+                    .setRecords(item.chunks)
+                    .setLogStartOffset(start)
+                    .setHighWatermark(end)
+                    .setLastStableOffset(end);
             bytes += item.chunks.bytesAtHand();
             leastRoom = Math.min(leastRoom, room - item.chunks.bytesAtHand());
             pressing |= item.refusal != null || item.chunks.isCutShort();
@@ -241,9 +257,10 @@ final class Fetch {
         if (call.connection().isOpen()) {
             gather(true);
         }
+        boolean withRecords = items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0);
         for (Item item : items) {
             if (item.partition != null && item.place != null) {
-                item.place.onAnswered(item.chunks.endOr(item.position));
+                item.place.onAnswered(item.chunks.endOr(item.position), withRecords);
                 item.partition.onAnswered(this, call.connection(), item.place);
             }
             if (item.refusal != null) {
@@ -252,6 +269,18 @@ final class Fetch {
                 item.answer.setErrorCode(Refusals.ofReading(item.refusal).code());
             }
         }
+        if (call.isFromLibrdkafka()) {
+            leaveOutUnknownEnds();
+        }
         done.complete(reply);
+    }
+
+    /** librdkafka would store "unknown" over the watermarks that it has. Java's client and sarama need every partition. */
+    private void leaveOutUnknownEnds() {
+        for (FetchableTopicResponse topic : reply.responses()) {
+            topic.partitions()
+                    .removeIf(answer ->
+                            answer.errorCode() == Errors.NONE.code() && answer.highWatermark() == Place.UNKNOWN);
+        }
     }
 }

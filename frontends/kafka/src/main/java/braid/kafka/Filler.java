@@ -55,6 +55,9 @@ final class Filler {
     /** The position before the queue's first change. At first it may be below {@link #openedFor}. */
     private long position;
 
+    /** The position after the queue's last change. */
+    private long queuedEnd;
+
     private long startStamp;
     private long usedAt;
     private long servingSince = Long.MAX_VALUE;
@@ -77,6 +80,7 @@ final class Filler {
                 loop,
                 partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
                     position = start.changes();
+                    queuedEnd = position;
                     startStamp = start.stamp();
                     return startsRecently();
                 }),
@@ -137,11 +141,6 @@ final class Filler {
         return wanted >= position() && wanted <= position() + (failure == null ? NEAR_CHANGES : 0);
     }
 
-    /** Returns whether it has more than its consumers take, or has yet to come to the end that is known. */
-    boolean isBehind() {
-        return queuedBytes >= QUEUE_BYTES || (queue.isEmpty() && position < partition.end());
-    }
-
     boolean isUnused() {
         return usedAt < loop.nowMicros() - Partition.IDLE_MICROS;
     }
@@ -173,12 +172,6 @@ final class Filler {
         return true;
     }
 
-    /** Gives up its queue. The partition's end then tells the next filler that it starts behind. */
-    void fallBehind() {
-        partition.onEnd(queuedEnd());
-        close();
-    }
-
     void close() {
         closed = true;
         readAheads.forget(this);
@@ -196,13 +189,15 @@ final class Filler {
                 if (!batch.isEmpty()) {
                     queue.add(batch);
                     queuedBytes += sizeOf(batch);
+                    queuedEnd += changesIn(batch);
+                    partition.onEnd(queuedEnd);
                 }
             }
         } catch (BraidException refusal) {
             fail(refusal);
         }
         if (!closed) {
-            boolean caughtUp = queuedBytes <= REMNANT_BYTES && queuedEnd() >= partition.end();
+            boolean caughtUp = queuedBytes <= REMNANT_BYTES && queuedEnd >= partition.end();
             if (caughtUp) {
                 partition.cache.forget(this); // It is live now, and takes no more turns.
             }
@@ -213,9 +208,16 @@ final class Filler {
         }
     }
 
-    private long queuedEnd() {
-        return position
-                + queue.stream().mapToLong(batch -> batch.page().changes()).sum();
+    /** A reader's first page may begin with changes from before its start. */
+    private long changesIn(Batch batch) {
+        if (!batch.page().from().isBefore(batch.after())) {
+            return batch.page().changes();
+        }
+        long changes = 0;
+        for (Scan scan = batch.scan(partition.cache.pages, batch.after()); scan.next(); ) {
+            changes++;
+        }
+        return changes;
     }
 
     private boolean hasRoom() {

@@ -29,6 +29,7 @@ final class Partition {
     final Numbering numbering;
     final Cache cache;
     final EndChecks endChecks = new EndChecks(this);
+    final LogStart logStart;
 
     /** By their ends. They never overlap. */
     private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -37,13 +38,13 @@ final class Partition {
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<Connection, Place> places = new LinkedHashMap<>();
     private long end;
-    private CompletableFuture<?> askedForEnd = CompletableFuture.completedFuture(null);
 
     Partition(Cache cache, Claim claim) {
         this.cache = cache;
         this.feed = claim.feed();
         this.stream = claim.stream();
         this.numbering = claim.numbering();
+        this.logStart = new LogStart(this, claim.end() == 0);
     }
 
     /** Returns the highest end that this node has heard of. Everything below it is committed. */
@@ -161,10 +162,6 @@ final class Partition {
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
         fillers.stream().filter(Filler::isUnused).toList().forEach(Filler::close);
-        if (!fillers.isEmpty() && fillers.stream().allMatch(Filler::isBehind) && askedForEnd.isDone()) {
-            // With no live filler, this is what keeps the lag true that consumers report.
-            askedForEnd = endChecks.ask(false);
-        }
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
     }

@@ -4,24 +4,36 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one consumer is in a partition, and whether it may be told that it is at the end. A node's own idea of the end
- * is only a lower bound, and a client takes an end at its offset to mean that it has read everything. So it is told that
- * only on the shards' word, which is asked for once the partition has given it nothing for a while.
+ * Where one consumer is in a partition, and whether it may be told that it is at the end. A node's own idea of the end is
+ * only a lower bound, and a client takes an end at its offset to mean that it has read everything. So it is told that
+ * only if the shards have confirmed the end since its last rest, and in the second before its fetch.
+ *
+ * <p>The shards are asked when a fetch arrives, and long before their last answer is too old. The records of a consumer
+ * that keeps fetching therefore do not wait for them.
  */
 final class Place {
-    /** Too early to say where a partition ends. Clients ignore it. */
-    static final long UNKNOWN_END = -1;
+    /** Kafka's value for an offset that the broker does not know. */
+    static final long UNKNOWN = -1;
 
-    private static final long QUIET_MICROS = 250_000;
+    private static final long REST_MICROS = 250_000;
+    private static final long REFRESH_MICROS = 500_000;
+    private static final long STALE_MICROS = 1_000_000;
 
     private final Partition partition;
     private long position = -1;
     private long usedAt;
-    private long quietSince;
-    private long confirmedEnd = -1;
+
+    /** When the consumer last asked, or was last given records of any partition. */
+    private long activeAt;
+
+    /** When it came back from its last rest or seek. */
+    private long resumedAt;
+
+    /** The end must cover all that was acknowledged before this moment. */
+    private long neededAsOf;
+
     private boolean isNew = true;
     private boolean hasRested;
-    private @Nullable CompletableFuture<Void> check;
 
     Place(Partition partition) {
         this.partition = partition;
@@ -41,48 +53,54 @@ final class Place {
     }
 
     void onAsked(long from) {
-        hasRested = from != position || now() - usedAt >= QUIET_MICROS;
-        if (hasRested) {
-            check = null;
-            confirmedEnd = -1;
-        }
+        long now = now();
+        hasRested = from != position || now - usedAt >= REST_MICROS;
+        resumedAt = hasRested ? now : resumedAt;
+        // After a long wait in vain the next is likely as long, which leaves time for a fresh answer.
+        neededAsOf = hasRested || now - activeAt >= REST_MICROS ? now : Math.max(neededAsOf, now - STALE_MICROS);
         position = from;
-        usedAt = now();
+        usedAt = now;
+        activeAt = now;
+        var unused = askForEnd();
+        var unusedToo = partition.logStart.refresh();
     }
 
-    /** Asks the shards for the end and returns the question, unless the coming answer can do without. */
+    /** Returns the questions to the shards that the coming answer should wait for, if any. */
     @Nullable
-    CompletableFuture<Void> checkEnd(boolean hasRecords) {
-        boolean atEnd = !hasRecords && position == partition.end();
-        if (check != null || !(hasRested || (atEnd && now() - quietSince >= QUIET_MICROS))) {
-            return null;
+    CompletableFuture<Void> awaited() {
+        boolean lacksEnd = (hasRested || isAtEnd()) && !isConfirmed();
+        if (isNew && !partition.logStart.isKnown()) {
+            return CompletableFuture.allOf(askForEnd(), partition.logStart.refresh());
         }
-        check = partition.endChecks.ask(atEnd && confirmedEnd != position);
-        return check;
+        return lacksEnd ? askForEnd() : null;
     }
 
-    /** Returns the offset to report as the end. A check that is too late for one answer serves the next. */
     long endToReport() {
-        long end = partition.end();
-        return end > position || isConfirmed() ? partition.numbering.offsetAt(end) : UNKNOWN_END;
+        return !isAtEnd() || isConfirmed() ? partition.numbering.offsetAt(partition.end()) : UNKNOWN;
     }
 
-    /** Notes what the consumer will ask for next. */
-    void onAnswered(long next) {
-        if (isConfirmed() && position == partition.end()) {
-            confirmedEnd = position;
-        }
-        if (next != position || (check != null && check.isDone())) {
-            check = null;
-            quietSince = now();
-        }
+    /** Notes what the consumer will ask for next, and whether any partition of the answer had records. */
+    void onAnswered(long next, boolean withRecords) {
         position = next;
         usedAt = now();
+        activeAt = withRecords ? usedAt : activeAt;
         isNew = false;
     }
 
+    private CompletableFuture<Void> askForEnd() {
+        return partition.endChecks.askSince(Math.max(neededAsOf, now() - REFRESH_MICROS), lacksExactEnd());
+    }
+
     private boolean isConfirmed() {
-        return check != null && check.isDone() && !check.isCompletedExceptionally();
+        return partition.endChecks.covers(neededAsOf, false) && !lacksExactEnd();
+    }
+
+    private boolean lacksExactEnd() {
+        return isAtEnd() && !partition.endChecks.covers(resumedAt, true);
+    }
+
+    private boolean isAtEnd() {
+        return position == partition.end();
     }
 
     private long now() {

@@ -96,7 +96,7 @@ final class ReadAheads {
                     .max(Comparator.comparingLong(Map.Entry::getValue))
                     .orElseThrow()
                     .getKey()
-                    .fallBehind();
+                    .close();
         }
         while (placed.size() <= places + places / 4 && !waitingBriefly.isEmpty()) {
             Filler next = waitingBriefly.iterator().next();

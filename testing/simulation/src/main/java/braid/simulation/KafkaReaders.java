@@ -51,9 +51,13 @@ final class KafkaReaders implements Readers {
         }
     }
 
-    /** Crashes a member, or has a consumer seek: back a little, to an edge of any partition, to a time, or to any reader's cursor. */
+    /**
+     * Has one consumer rest. Also crashes a member, or has a consumer seek: back a little, to an edge of any partition, to
+     * a time, or to any reader's cursor.
+     */
     @Override
     public void disturb() {
+        cluster.pick(lone).rest();
         if (!members.isEmpty() && cluster.random().nextInt(3) == 0) {
             int seat = cluster.random().nextInt(members.size());
             log.accept("crashes: " + members.get(seat).host);

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches one partition of a feed's topic, and reports each record to the history. It stops at a final error. */
 final class SimKafkaConsumer {
+    private static final long REST_MICROS = 300_000;
+
     final int partition;
     final PartitionReading reading;
 
@@ -48,6 +50,7 @@ final class SimKafkaConsumer {
     private @Nullable String leader;
     private long offset;
     private boolean stopped;
+    private boolean restsNext;
 
     /** Starts at an offset, at {@code EARLIEST_TIMESTAMP} or at {@code LATEST_TIMESTAMP}. */
     SimKafkaConsumer(
@@ -76,6 +79,11 @@ final class SimKafkaConsumer {
         return stopped;
     }
 
+    /** Waits for a while before its next fetch, as a program does that is busy with its records. */
+    void rest() {
+        restsNext = true;
+    }
+
     void stop() {
         stopped = true;
         client.close();
@@ -88,6 +96,14 @@ final class SimKafkaConsumer {
 
     private void poll() {
         if (stopped) {
+            return;
+        }
+        if (restsNext) {
+            restsNext = false;
+            client.host.loop().schedule(REST_MICROS, () -> {
+                reading.onResumed();
+                poll();
+            });
             return;
         }
         CompletableFuture<String> node =
@@ -146,6 +162,7 @@ final class SimKafkaConsumer {
             stopped = true;
             return;
         }
+        reading.onEnd(offset, answer.highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
             batch.ensureValid();
             for (Record record : batch) {
@@ -155,6 +172,11 @@ final class SimKafkaConsumer {
             }
         }
         check(answer.highWatermark() < 0 || answer.highWatermark() >= offset, "A record is beyond the end", this);
+        check(
+                answer.logStartOffset() <= cluster.trimmableWrites() || cluster.history.loss() != null,
+                "The log start is beyond a kept record",
+                this,
+                answer.logStartOffset());
     }
 
     private void onRecord(Record record) {

@@ -7,7 +7,9 @@ import braid.model.Feed;
 import braid.model.Position;
 import braid.model.View;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReading {
     private record Delivery(long offset, Write write, long sequence) {}
 
+    /** An offset that the consumer was told is the end, and when it had last begun to fetch after a rest. */
+    private record End(long offset, long resumedAt) {}
+
     final int feed;
 
     private final History history;
@@ -25,6 +30,9 @@ public final class PartitionReading {
     private final int stream;
     private final long openedAt;
     private final List<Delivery> delivered = new ArrayList<>();
+    private final Set<End> ends = new LinkedHashSet<>();
+    private long highestEnd;
+    private long resumedAt;
     private long refusedOffset = -1;
     private int trimmableAtRefusal;
     private boolean abandoned;
@@ -37,6 +45,7 @@ public final class PartitionReading {
         this.feed = feed;
         this.stream = stream;
         this.openedAt = history.now();
+        this.resumedAt = openedAt;
     }
 
     /** The consumer asked for the beginning, when retention can have taken only the run's first so many writes. */
@@ -62,6 +71,19 @@ public final class PartitionReading {
         boolean crossesEra = history.loss() != null && offset > due;
         require(offset == due || (crossesEra && offset % SHIFT_STEP == due % SHIFT_STEP), "Offsets skip", this, offset);
         delivered.add(new Delivery(offset, write, sequence));
+    }
+
+    /** The consumer is about to fetch again after a rest. */
+    public void onResumed() {
+        resumedAt = history.now();
+    }
+
+    /** A fetch from an offset gave this high watermark. */
+    public void onEnd(long offset, long end) {
+        highestEnd = Math.max(highestEnd, end % SHIFT_STEP);
+        if (end == offset) {
+            ends.add(new End(offset, resumedAt));
+        }
     }
 
     /** The consumer got the final error for an offset, when retention can have taken only the first so many writes. */
@@ -98,6 +120,12 @@ public final class PartitionReading {
         if (stray == null) {
             if (loss == null) {
                 verifyStart(saved);
+                verifyEnds(saved);
+                require(
+                        highestEnd <= saved.size() + unplacedIn(whole),
+                        "An end is beyond the last change",
+                        this,
+                        highestEnd);
             }
             // An offset is the count before a change, and changes of unknown place may come before that one.
             boolean mayBeTrimmed = saved.stream()
@@ -126,6 +154,15 @@ public final class PartitionReading {
             require(mayGet.test(saved.get(first)), "A consumer began too early", this, saved.get(first));
             saved.subList(0, first)
                     .forEach(write -> require(mayPassOver.test(write), "A start skipped a change", this, write));
+        }
+    }
+
+    private void verifyEnds(List<Write> saved) {
+        for (End end : ends) {
+            saved.stream()
+                    .skip(end.offset % SHIFT_STEP)
+                    .forEach(write -> require(
+                            write.acknowledgedAt >= end.resumedAt, "A false end hid a change", this, end, write));
         }
     }
 

@@ -1,0 +1,62 @@
+package braid.kafka;
+
+import braid.link.Futures;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.concurrent.CompletableFuture;
+
+/** Where a partition's kept records begin. While it has consumers, its shards are asked now and then for them all. */
+final class LogStart {
+    private static final long REFRESH_MICROS = 10_000_000;
+    private static final long RETRY_MICROS = 500_000;
+
+    private final Partition partition;
+    private long position;
+
+    /** That of the last trimmed change, by which the shards can say that nothing has changed. */
+    private long stamp = Offset.NONE;
+
+    private long dueAt = Long.MIN_VALUE;
+    private CompletableFuture<Void> lookup = CompletableFuture.completedFuture(null);
+
+    LogStart(Partition partition, boolean isEmpty) {
+        this.partition = partition;
+        this.position = isEmpty ? 0 : Offset.NONE;
+    }
+
+    boolean isKnown() {
+        return position != Offset.NONE;
+    }
+
+    /** Returns the offset of the first kept record, or the end if there is none. */
+    long offset() {
+        if (!isKnown()) {
+            return Place.UNKNOWN;
+        }
+        return position < partition.end()
+                ? partition.numbering.offsetAfter(position)
+                : partition.numbering.offsetAt(position);
+    }
+
+    /** Asks the shards if that is due and any record is left to expire. Completes once they have answered or refused. */
+    CompletableFuture<Void> refresh() {
+        long now = partition.cache.loop.nowMicros();
+        if (now >= dueAt && position < partition.end() && lookup.isDone()) {
+            CompletableFuture<Void> ended = new CompletableFuture<>();
+            lookup = ended;
+            dueAt = now + RETRY_MICROS;
+            Futures.whenDone(
+                    partition.cache.loop,
+                    partition.find(Goal.FIRST_KEPT, stamp),
+                    first -> {
+                        position = Math.max(position, first.changes());
+                        stamp = first.stamp();
+                        dueAt = now + REFRESH_MICROS;
+                        partition.onEnd(position);
+                        ended.complete(null);
+                    },
+                    refusal -> ended.complete(null));
+        }
+        return lookup;
+    }
+}

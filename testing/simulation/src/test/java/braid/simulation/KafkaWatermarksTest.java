@@ -1,0 +1,180 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.shard.ShardProtocol.Count;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The start and the end that a fetch gives for each partition, from which clients take their lag. */
+final class KafkaWatermarksTest extends Story {
+    private static final int PARTITIONS = 4;
+
+    private final long[] offsets = new long[PARTITIONS];
+    private SimKafkaClient consumer;
+    private int maxWaitMillis = 500;
+    private int maxBytes = 1 << 20;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 100, 500, 2_000})
+    void everyAnswerOfAHealthyClusterHasBothWatermarks(int waitMillis) {
+        begin("");
+        maxWaitMillis = waitMillis;
+        for (int round = 0; round < 60; round++) {
+            if (round % 3 == 0) {
+                save("key" + round);
+            }
+            assertThat(fetch()).hasSize(PARTITIONS).allSatisfy(answer -> {
+                assertThat(answer.logStartOffset()).isZero();
+                assertThat(answer.highWatermark())
+                        .isEqualTo(answer.lastStableOffset())
+                        .isGreaterThanOrEqualTo(offsets[answer.partitionIndex()]);
+            });
+        }
+    }
+
+    @Test
+    void consumerThatHasCaughtUpOnABusyTopicIsToldSoInEveryPartition() {
+        begin("librdkafka");
+        startLoad(number -> keyOfStream(number % PARTITIONS));
+        pass(2);
+
+        int[] ends = new int[PARTITIONS];
+        for (int fetches = 0; fetches < 100; fetches++) {
+            long[] asked = offsets.clone();
+            fetch().stream()
+                    .filter(answer -> answer.highWatermark() == asked[answer.partitionIndex()])
+                    .forEach(answer -> ends[answer.partitionIndex()]++);
+        }
+
+        assertThat(Arrays.stream(ends)).allMatch(times -> times >= 10);
+        stopLoad();
+    }
+
+    @Test
+    void recordsDoNotWaitForTheEndsOfQuietPartitions() {
+        begin("");
+        network.setLatency(2_000, 2_000);
+        long alone = longestWaitForARecord(1);
+
+        assertThat(longestWaitForARecord(PARTITIONS)).isLessThan(alone + 2_000);
+    }
+
+    @Test
+    void consumerThatIsBehindSeesAllThatWasAcknowledgedASecondAgo() {
+        begin("");
+        String key = keyOfStream(0);
+        save(60_000, number -> key);
+        maxBytes = 1;
+        for (int round = 1; round <= 3; round++) {
+            save(100, number -> key);
+            for (long until = world.nowMicros() + 1_000_000; world.nowMicros() < until; world.runFor(150_000)) {
+                fetch();
+            }
+
+            assertThat(fetch().get(0).highWatermark()).isEqualTo(60_000 + 100 * round);
+        }
+        assertThat(offsets[0]).isBetween(1L, 59_000L);
+    }
+
+    @Test
+    void logStartFollowsRetention() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(10)), SMALL), 40, PARTITIONS);
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        save(7, number -> keyOfStream(0));
+        assertThat(fetch().get(0).logStartOffset()).isZero();
+
+        for (long until = world.nowMicros() + 60_000_000; world.nowMicros() < until; ) {
+            fetch();
+        }
+        save(keyOfStream(0));
+
+        PartitionData answer = fetch().get(0);
+        assertThat(answer.logStartOffset()).isEqualTo(7);
+        assertThat(answer.highWatermark()).isEqualTo(8);
+    }
+
+    /** Java's client skips an end of -1 and refuses an answer that lacks a partition. librdkafka does the opposite. */
+    @ParameterizedTest
+    @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+    void noEndIsGivenWhileItsShardsDoNotAnswer(String software) {
+        begin(software);
+        assertThat(fetch()).hasSize(PARTITIONS).allMatch(answer -> answer.highWatermark() == 0);
+
+        // The consumer's node leads the first partition's shards itself, so it still hears those.
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof Count)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        for (int fetches = 0; fetches < 3; fetches++) {
+            fetch();
+        }
+
+        assertThat(fetch().stream().map(PartitionData::highWatermark))
+                .isEqualTo(software.equals("librdkafka") ? List.of(0L) : List.of(0L, -1L, -1L, -1L));
+        network.intercept(null);
+    }
+
+    /** Returns the longest time from a write's acknowledgement to its fetch, with pauses of all lengths between writes. */
+    private long longestWaitForARecord(int partitions) {
+        long longest = 0;
+        for (int round = -1; round < 40; round++) {
+            var answer = send(Arrays.copyOf(offsets, partitions));
+            world.runFor(50_000 + 10_000L * round);
+            save(keyOfStream(0));
+            long savedAt = world.nowMicros();
+            assertThat(FetchResponse.recordsSize(world.await(answer).get(0))).isPositive();
+            offsets[0]++;
+            longest = round < 0
+                    ? 0
+                    : Math.max(longest, world.nowMicros() - savedAt); // The first fetch opens the partitions.
+        }
+        return longest;
+    }
+
+    private void begin(String software) {
+        start(3, 12, 2_000, PARTITIONS);
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        consumer.introduceAs(software);
+    }
+
+    private List<PartitionData> fetch() {
+        List<PartitionData> answers = world.await(send(offsets));
+        for (PartitionData answer : answers) {
+            assertThat(answer.errorCode()).isZero();
+            FetchResponse.recordsOrFail(answer)
+                    .batches()
+                    .forEach(batch -> offsets[answer.partitionIndex()] = batch.nextOffset());
+        }
+        return answers;
+    }
+
+    private CompletableFuture<List<PartitionData>> send(long[] from) {
+        List<FetchPartition> asked = IntStream.range(0, from.length)
+                .mapToObj(partition -> new FetchPartition()
+                        .setPartition(partition)
+                        .setFetchOffset(from[partition])
+                        .setPartitionMaxBytes(maxBytes))
+                .toList();
+        var request = new FetchRequestData()
+                .setMaxWaitMs(maxWaitMillis)
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(asked)));
+        return consumer.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class)
+                .thenApply(reply -> reply.responses().get(0).partitions());
+    }
+}
