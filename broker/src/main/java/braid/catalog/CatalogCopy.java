@@ -90,6 +90,11 @@ public final class CatalogCopy implements Catalog {
         return CopyFile.wasDeleted(disk);
     }
 
+    /** Returns the copy in the folder of a stopped node, or nothing if that is missing or damaged. Blocks. */
+    public static List<Fact> factsOn(Disk disk) throws IOException {
+        return CopyFile.factsOn(disk);
+    }
+
     /** Returns the cluster that this node's folder is from, also while it has lost its copy; or 0. */
     public long clusterOfFolder() {
         return cluster() != 0 ? cluster() : file.savedCluster();

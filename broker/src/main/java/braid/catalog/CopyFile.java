@@ -67,12 +67,29 @@ final class CopyFile {
 
     /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
     List<Fact> load() throws IOException {
+        Content content = read(host.disk());
+        if (content != null && content.node != node) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "This data folder belongs to node %d, not to node %d. Correct the id, or give an empty folder."
+                            .formatted(content.node, node));
+        }
+        return content == null ? List.of() : content.facts;
+    }
+
+    /** Does the same for the folder of any node. */
+    static List<Fact> factsOn(Disk disk) throws IOException {
+        Content content = read(disk);
+        return content == null ? List.of() : content.facts;
+    }
+
+    private static @Nullable Content read(Disk disk) throws IOException {
         Bytes bytes;
-        try (Disk.File file = host.disk().open(NAME)) {
+        try (Disk.File file = disk.open(NAME)) {
             bytes = Bytes.of(new byte[Math.toIntExact(file.size())]);
             Salvage.read(file, 0, bytes.array());
         } catch (NoSuchFileException neverSaved) {
-            return List.of();
+            return null;
         }
         int end = bytes.length() - CHECKSUM_BYTES;
         ByteReader in = bytes.reader();
@@ -81,7 +98,7 @@ final class CopyFile {
                 || bytes.slice(0, end).checksum()
                         != (int) bytes.slice(end, CHECKSUM_BYTES).reader().readFixed(CHECKSUM_BYTES)) {
             LOG.warn("The copy of the catalog on this disk is damaged, and will be fetched again");
-            return List.of();
+            return null;
         }
         long format = in.readFixed(2);
         if (format > FORMAT) {
@@ -90,14 +107,7 @@ final class CopyFile {
                     "The catalog on this disk has format %d, and this release reads up to %d. Run a newer release."
                             .formatted(format, FORMAT));
         }
-        Content content = Records.read(in, Content.class);
-        if (content.node != node) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "This data folder belongs to node %d, not to node %d. Correct the id, or give an empty folder."
-                            .formatted(content.node, node));
-        }
-        return content.facts;
+        return Records.read(in, Content.class);
     }
 
     /** Completes once the facts as they are now, or later ones, are durable. */

@@ -16,12 +16,17 @@ import java.util.List;
  * receipts. An instance serves one entry.
  */
 final class Sequencer {
+    /** Gives changes their sequence numbers, as {@link PartitionLogs#append} does. */
+    interface Logs {
+        Piece append(long stamp, Piece unnumbered);
+    }
+
     private long[] sequences = new long[0];
 
     /** Where each batch's sequence numbers begin. */
     private int[] starts = new int[0];
 
-    void apply(long stamp, Block block, ProducerStates sessions, PartitionLogs logs) {
+    void apply(long stamp, Block block, ProducerStates sessions, Logs logs) {
         apply(
                 stamp,
                 block,
@@ -32,7 +37,7 @@ final class Sequencer {
     }
 
     /** Applies batches from which no leader has dropped the repeats. They stay raw, so their window comes out as it did. */
-    void apply(long stamp, List<Batch> batches, ProducerStates sessions, PartitionLogs logs) {
+    void apply(long stamp, List<Batch> batches, ProducerStates sessions, Logs logs) {
         List<Batch> fresh = new ArrayList<>();
         List<Receipts> receipts = new ArrayList<>();
         for (Batch batch : batches) {
@@ -65,7 +70,7 @@ final class Sequencer {
         void save(int batch, Head head, long[] kept, int count);
     }
 
-    private void apply(long stamp, Block block, PartitionLogs logs, Saver saver) {
+    private void apply(long stamp, Block block, Logs logs, Saver saver) {
         ByteReader in = block.receipts().reader();
         starts = new int[block.batches() + 1];
         Head[] heads = new Head[block.batches()];
@@ -102,7 +107,7 @@ final class Sequencer {
         return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);
     }
 
-    private static long[] number(long stamp, List<Piece> pieces, int changes, PartitionLogs logs, BitSet beginsRun) {
+    private static long[] number(long stamp, List<Piece> pieces, int changes, Logs logs, BitSet beginsRun) {
         long[] byRank = new long[changes];
         int rank = 0;
         for (Piece piece : pieces) {

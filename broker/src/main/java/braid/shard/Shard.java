@@ -49,7 +49,7 @@ public final class Shard implements StateMachine {
     private static final int LOGS_PART_OF_HEAP = 8;
 
     /** The state in a checkpoint. */
-    private record Saved(
+    record Saved(
             Bytes logs,
             ProducerStates.Saved sessions,
             List<Registers.Register> registers,
@@ -157,7 +157,7 @@ public final class Shard implements StateMachine {
         return all;
     }
 
-    private static @Nullable Command commandOf(Entry entry) {
+    static @Nullable Command commandOf(Entry entry) {
         try {
             return entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
         } catch (MalformedException unknown) {
@@ -303,10 +303,10 @@ public final class Shard implements StateMachine {
         prepared = new Prepared(command, sequencer);
         if (command instanceof Block block) {
             advanceTo(entry);
-            sequencer.apply(entry.stamp(), block, sessions, logs);
+            sequencer.apply(entry.stamp(), block, sessions, logs::append);
         } else if (command instanceof Append append) {
             advanceTo(entry);
-            sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
+            sequencer.apply(entry.stamp(), append.batches(), sessions, logs::append);
         }
     }
 

@@ -28,7 +28,10 @@ class SequencerTest {
         Block block =
                 BlockEncoder.encode(List.of(batch(1, 1, 7, 5, 7), batch(2, 1, 5, 7)), batch -> true, new long[0], 1);
         sequencer.apply(
-                10, (Block) Records.decode(Command.class, Records.encode(Command.class, block)), sessions, logs);
+                10,
+                (Block) Records.decode(Command.class, Records.encode(Command.class, block)),
+                sessions,
+                logs::append);
 
         assertThat(sequencer.sequencesOf(0)).containsExactly(1, 1, 2);
         assertThat(sequencer.sequencesOf(1)).containsExactly(2, 3);
@@ -39,11 +42,11 @@ class SequencerTest {
     void aRepeatOfALargeBatchGetsTheSameAnswerAfterManyOthersAndACheckpoint() {
         long[] partitions = new SplittableRandom(1).longs(50_000, 0, 80).toArray();
         List<Batch> first = List.of(batch(1, 1, 7, 5, 7), batch(2, 1, partitions));
-        sequencer.apply(1, BlockEncoder.encode(first, batch -> true, new long[0], 1), sessions, logs);
+        sequencer.apply(1, BlockEncoder.encode(first, batch -> true, new long[0], 1), sessions, logs::append);
         long[] answer = sequencer.sequencesOf(1);
         for (int other = 3; other < 30; other++) {
             Block block = BlockEncoder.encode(List.of(batch(other, 1, partitions)), batch -> true, new long[0], 1);
-            new Sequencer().apply(other, block, sessions, logs);
+            new Sequencer().apply(other, block, sessions, logs::append);
             sessions.limitReceipts();
         }
 
@@ -79,8 +82,11 @@ class SequencerTest {
     @Test
     void anEntryOfWholeBatchesSavesARepeatOnceInTheSameEntryAndInALaterOne() {
         sequencer.apply(
-                10, List.of(batch(2, 1, 7), batch(1, 1, 7, 5), batch(1, 2, 7), batch(1, 1, 7, 5)), sessions, logs);
-        sequencer.apply(11, List.of(batch(1, 1, 7, 5), batch(1, 3, 7)), sessions, logs);
+                10,
+                List.of(batch(2, 1, 7), batch(1, 1, 7, 5), batch(1, 2, 7), batch(1, 1, 7, 5)),
+                sessions,
+                logs::append);
+        sequencer.apply(11, List.of(batch(1, 1, 7, 5), batch(1, 3, 7)), sessions, logs::append);
 
         Ack repeat = sessions.answerWithoutSaving(batch(1, 1, 7, 5));
         assertThat(repeat.sequences()).containsExactly(2, 1);

@@ -196,13 +196,7 @@ final class ShardRecovery {
                 draft.put(
                         Succession.KIND,
                         over.shard(),
-                        Succession.of(catalog, over.shard())
-                                .then(
-                                        outcome.term(),
-                                        over.lastTerm(),
-                                        over.voters(),
-                                        over.missing(),
-                                        catalog.dates().leadMillis()));
+                        Succession.of(catalog, over.shard()).then(outcome.term(), over, catalog));
             }
         }
     }

@@ -1,6 +1,7 @@
 package braid.control;
 
 import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -70,6 +71,16 @@ record Succession(List<Step> steps) {
     /** Returns whether a term is of an era that should be here, and is not. */
     boolean lacks(long term) {
         return Eras.of(term) != 0 && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
+    }
+
+    /** Adds the era that a takeover has begun. */
+    Succession then(long term, Schema.Takeover over, CatalogCopy catalog) {
+        return then(
+                term,
+                over.lastTerm(),
+                over.voters(),
+                over.missing(),
+                catalog.dates().leadMillis());
     }
 
     /** Adds a recovery, unless its era is no later than the present one. */

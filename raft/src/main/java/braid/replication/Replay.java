@@ -22,6 +22,10 @@ final class Replay {
 
     void add(Stored record, Bytes encoded, Place place) {
         footprint.add(record, List.of(encoded), place);
+        add(record);
+    }
+
+    void add(Stored record) {
         if (record instanceof Stored.State latest) {
             state = latest.state();
             tombstone = null;
