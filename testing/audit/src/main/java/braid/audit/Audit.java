@@ -40,7 +40,6 @@ import braid.audit.check.Verdict;
 import braid.audit.drive.Director;
 import braid.audit.drive.Director.Setup;
 import braid.audit.drive.Scenario;
-import braid.audit.record.Event;
 import braid.audit.record.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +69,6 @@ import picocli.CommandLine.Option;
 public final class Audit implements Callable<Integer> {
     private static final int PASSED = 0;
     private static final int FAILED = 1;
-    private static final int FAILED_AS_EXPECTED = 10;
 
     private static final String RECORD = "record.jsonl";
 
@@ -190,16 +188,11 @@ public final class Audit implements Callable<Integer> {
                 .invokeAll(chosen.stream()
                         .<Callable<Object>>map(scenario -> () -> outcomes.put(scenario, playApart(scenario, folder)))
                         .toList());
-        List<Scenario> expected = chosen.stream()
-                .filter(each -> outcomes.getOrDefault(each, FAILED) == FAILED_AS_EXPECTED)
-                .toList();
         List<Scenario> failed = chosen.stream()
-                .filter(each -> outcomes.getOrDefault(each, FAILED) != PASSED && !expected.contains(each))
+                .filter(each -> outcomes.getOrDefault(each, FAILED) != PASSED)
                 .toList();
         if (!failed.isEmpty()) {
             System.out.println("FAILED: " + failed + " of " + chosen);
-        } else if (!expected.isEmpty()) {
-            System.out.println("FAILED AS EXPECTED: " + expected + " of " + chosen);
         } else {
             System.out.println("ALL PASSED: " + chosen);
         }
@@ -271,28 +264,17 @@ public final class Audit implements Callable<Integer> {
         return promises;
     }
 
-    /** In {@code broad}, one page at a time may be too slow. Nothing else is expected to fail. */
-    private static boolean isKnownIssue(Event event) {
-        return event instanceof Event.Trouble trouble
-                && trouble.client().endsWith("-broad-http")
-                && trouble.message().contains("CURSOR_EXPIRED");
-    }
-
     private static int judge(Path record, Set<Promise> mustBeTested) throws IOException {
-        List<Event> events = new ArrayList<>(Recorder.read(record));
-        List<Event> known = events.stream().filter(Audit::isKnownIssue).toList();
-        events.removeIf(Audit::isKnownIssue);
-        Verdict verdict = Checker.check(events);
+        Verdict verdict = Checker.check(Recorder.read(record));
         List<Promise> untested =
                 verdict.unchecked().stream().filter(mustBeTested::contains).toList();
         boolean passed = verdict.broken().isEmpty() && untested.isEmpty();
         System.out.println(verdict);
-        known.forEach(event -> System.out.println("Known issue: " + event));
         if (!passed) {
             System.out.println("FAILED" + (untested.isEmpty() ? "" : ", and did not test " + untested));
             return FAILED;
         }
-        System.out.println(known.isEmpty() ? "PASSED" : "FAILED AS EXPECTED");
-        return known.isEmpty() ? PASSED : FAILED_AS_EXPECTED;
+        System.out.println("PASSED");
+        return PASSED;
     }
 }
