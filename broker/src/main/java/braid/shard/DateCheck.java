@@ -16,7 +16,8 @@ public final class DateCheck {
     /** Stamps that are less ahead stand still until the clocks have caught up. */
     public static final long LEAST_LEAD_MILLIS = 10_000;
 
-    private static final long ASK_AGAIN_MICROS = 5_000_000;
+    private static final long ASK_AGAIN_MICROS = 1_000_000;
+    private static final long FORGET_MICROS = 10_000_000;
     private static final long PATIENCE_MICROS = 1_000_000;
 
     private final NodeContext context;
@@ -48,7 +49,7 @@ public final class DateCheck {
         long now = context.loop().nowMicros();
         long lead = context.catalog().dates().leadMillis();
         if (now - askedAt >= ASK_AGAIN_MICROS || lead != leadWhenAsked) {
-            boolean isNews = now - askedAt >= 2 * ASK_AGAIN_MICROS || lead != leadWhenAsked;
+            boolean isNews = now - askedAt >= FORGET_MICROS || lead != leadWhenAsked;
             waitUntil = isNews ? now + PATIENCE_MICROS : waitUntil;
             askedAt = now;
             leadWhenAsked = lead;

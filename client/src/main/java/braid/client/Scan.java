@@ -18,6 +18,9 @@ public final class Scan {
     private final Feed feed;
     private final boolean firstLayout;
     private volatile Dates dates = Dates.NONE;
+    /** Those that came with the open page. A later page may come from a node that has not heard of the last shift. */
+    private Dates datesOfPage = Dates.NONE;
+
     private Table table;
     private int stream;
     private Lineage lineage = Lineage.NONE;
@@ -31,9 +34,7 @@ public final class Scan {
 
     /** Returns another scan of the same reader, with this buffer. */
     Scan with(PageReader buffer) {
-        Scan other = new Scan(feed, firstLayout, buffer);
-        other.dates = dates;
-        return other;
+        return new Scan(feed, firstLayout, buffer);
     }
 
     Dates dates() {
@@ -48,7 +49,8 @@ public final class Scan {
         return new Cursor(feed.identity(), ofStream, position, ofHistory, firstLayout);
     }
 
-    Scan open(int ofStream, Page page, Position after) {
+    Scan open(int ofStream, Page page, Dates ofPage, Position after) {
+        datesOfPage = ofPage;
         stream = ofStream;
         lineage = page.lineage();
         changes.open(page, after);
@@ -92,7 +94,7 @@ public final class Scan {
 
     /** Returns when the change was saved, in milliseconds since 1970. */
     public long millis() {
-        return dates.millisOf(stamp());
+        return datesOfPage.millisOf(stamp());
     }
 
     /** Returns a cursor that resumes right after this change. */

@@ -489,7 +489,7 @@ class WrongClocksTest extends Story {
                 .isBetween(now().minusSeconds(120), now());
     }
 
-    @ExpectedToFail
+    @Test
     void aChangeIsRightlyDatedSoonAfterTheClocksWereSetBackInTurn() {
         start(3, 2, 20, 1);
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofDays(1)));
@@ -503,9 +503,7 @@ class WrongClocksTest extends Story {
         save(keyIn(0));
 
         Instant soon = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000 + 60_000);
-        assertThat(read(ReadOptions.feed("changes").untilNow()).get(4).time())
-                .as(SYMPTOM)
-                .isBefore(soon);
+        assertThat(read(ReadOptions.feed("changes").untilNow()).get(4).time()).isBefore(soon);
     }
 
     @ExpectedToFail
