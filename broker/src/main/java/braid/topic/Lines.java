@@ -4,11 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Line;
+import braid.protocol.KafkaChecks.Reached;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Stamped;
+import braid.topic.TopicProtocol.PeekShard;
+import braid.topic.TopicProtocol.Peeked;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class Lines {
     private static final long PATIENCE_MICROS = 1_000_000;
 
+    /** A group stores these for each topic. In a further silent shard it takes every change for a newer one, and waits. */
+    private static final int MAX_REACHED = 16;
+
     private final NodeContext context;
-    private CompletableFuture<Line> last = completedFuture(new Line(0, 0));
+    private CompletableFuture<Line> last = completedFuture(Line.NONE);
     private @Nullable CompletableFuture<Line> next;
 
     Lines(NodeContext context) {
@@ -53,8 +60,20 @@ final class Lines {
                             .mapToObj(shard ->
                                     stamps.get(shard) == Stamps.NONE ? completedFuture(Stamps.NONE) : closed.get(shard))
                             .toList())
-                    .thenApply(answers -> new Line(millis, silentAmong(answers)));
+                    .thenCombine(
+                            askSurvivors(stamps),
+                            (answers, reached) -> new Line(millis, silentAmong(answers), reached));
         });
+    }
+
+    private CompletableFuture<List<Reached>> askSurvivors(List<Long> stamps) {
+        return Futures.all(IntStream.range(0, stamps.size())
+                .filter(shard -> stamps.get(shard) == Stamps.NONE)
+                .limit(MAX_REACHED)
+                .mapToObj(shard -> Peeks.askReplicas(context, new PeekShard(shard, PartitionSet.NONE, List.of()))
+                        .thenApply(best ->
+                                new Reached(shard, best.map(Peeked::closedStamp).orElse(Stamps.NONE))))
+                .toList());
     }
 
     private static long silentAmong(List<Long> stamps) {

@@ -1,16 +1,20 @@
 package braid.topic;
 
+import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.History;
+import braid.protocol.KafkaChecks.Line;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.PeekShard;
+import braid.topic.TopicProtocol.Peeked;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,48 +27,64 @@ final class Peeks {
 
     static CompletableFuture<History> ofStream(NodeContext context, PeekHistory request) {
         context.leaders().requireRoom();
-        long stamp = Stamps.ofMillis(Math.max(1, request.millis())) - 1;
-        return context.catalog()
-                .requireFeed(request.feed())
-                .thenCompose(feed -> {
-                    if (request.stream() < 0
-                            || request.stream() >= feed.layouts().get(0).streams()) {
-                        throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
-                    }
-                    List<CompletableFuture<List<Boolean>>> shards = new ArrayList<>();
-                    feed.partitionsOf(request.stream(), feed.layouts().get(0))
-                            .forEach(
-                                    (shard, set) -> shards.add(askReplicas(context, new PeekShard(shard, set, stamp))));
-                    return Futures.all(shards);
-                })
-                .thenApply(shards -> {
-                    boolean exists = shards.stream().anyMatch(answers -> answers.contains(true));
-                    if (!exists && shards.stream().anyMatch(List::isEmpty)) {
-                        throw new BraidException(ErrorCode.UNAVAILABLE, "No replica of a shard has answered.");
-                    }
-                    return new History(exists);
-                });
+        long stamp = Stamps.ofMillis(Math.max(1, request.line().millis())) - 1;
+        return context.catalog().requireFeed(request.feed()).thenCompose(feed -> {
+            if (request.stream() < 0
+                    || request.stream() >= feed.layouts().get(0).streams()) {
+                throw new BraidException(ErrorCode.NOT_FOUND, "The feed has no such stream.");
+            }
+            var partitions = feed.partitionsOf(request.stream(), feed.layouts().get(0));
+            long base =
+                    OffsetBases.of(context.catalog(), feed, partitions.keySet()).last();
+            List<CompletableFuture<Optional<Peeked>>> shards = new ArrayList<>();
+            partitions.forEach((shard, set) -> shards.add(askReplicas(
+                    context,
+                    new PeekShard(shard, set, List.of(stamp, request.line().stampIfSilent(shard), Long.MAX_VALUE)))));
+            return Futures.all(shards).thenApply(answers -> historyOf(answers, request.line(), base));
+        });
     }
 
-    static CompletableFuture<History> ofReplica(Shards shards, PeekShard request) {
+    private static History historyOf(List<Optional<Peeked>> shards, Line line, long base) {
+        boolean isWhole = shards.stream().allMatch(Optional::isPresent);
+        long beforeLine = sum(shards, 0);
+        long notNewer = sum(shards, 1);
+        long all = sum(shards, 2);
+        if (beforeLine == 0 && !isWhole) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "No replica of a shard has answered.");
+        }
+        return new History(beforeLine > 0, all > notNewer || (!isWhole && line.silentShards() != 0), base + all);
+    }
+
+    private static long sum(List<Optional<Peeked>> shards, int stamp) {
+        return shards.stream()
+                .flatMap(Optional::stream)
+                .mapToLong(shard -> shard.changes().get(stamp))
+                .sum();
+    }
+
+    static CompletableFuture<Peeked> ofReplica(Shards shards, PeekShard request) {
         Shard shard = shards.get(request.shard());
         if (shard == null || !shard.replica().isTrusted()) {
             return Futures.refused(
                     ErrorCode.UNAVAILABLE, "This node has no sound copy of shard " + request.shard() + ".");
         }
-        return shard.logs()
-                .countThrough(request.partitions(), Math.min(request.stamp(), shard.closedStamp()))
-                .thenApply(changes -> new History(changes > 0));
+        long closed = shard.closedStamp();
+        return Futures.all(request.stamps().stream()
+                        .map(stamp -> shard.logs().countThrough(request.partitions(), Math.min(stamp, closed)))
+                        .toList())
+                .thenApply(changes -> new Peeked(changes, closed));
     }
 
-    private static CompletableFuture<List<Boolean>> askReplicas(NodeContext context, PeekShard request) {
+    /** Returns the answer of the replica that has come furthest. */
+    static CompletableFuture<Optional<Peeked>> askReplicas(NodeContext context, PeekShard request) {
         return Futures.all(context.catalog().replicasOf(request.shard()).stream()
                         .map(node -> Futures.within(
                                 context.loop(),
                                 PATIENCE_MICROS,
-                                context.peers().call(node, request).thenApply(found -> Optional.of(found.exists())),
-                                Optional.<Boolean>empty()))
+                                context.peers().call(node, request).thenApply(Optional::of),
+                                Optional.<Peeked>empty()))
                         .toList())
-                .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+                .thenApply(answers ->
+                        answers.stream().flatMap(Optional::stream).max(Comparator.comparingLong(Peeked::closedStamp)));
     }
 }

@@ -3,7 +3,6 @@ package braid.topic;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
-import braid.protocol.KafkaChecks.History;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
@@ -61,9 +60,12 @@ public final class TopicProtocol implements Vocabulary.Protocol {
             int shard, PartitionSet partitions, long after, long through, long millis, long firstStamp)
             implements ToShard<Stamped> {}
 
-    /** Asks any replica whether it has had changes up to a stamp. */
+    /** Asks any replica how many changes it has had up to each of some stamps. */
     @Tag(361)
-    public record PeekShard(int shard, PartitionSet partitions, long stamp) implements Request<History> {}
+    public record PeekShard(int shard, PartitionSet partitions, List<Long> stamps) implements Request<Peeked> {}
+
+    @Tag(520)
+    public record Peeked(List<Long> changes, long closedStamp) implements Message {}
 
     @Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}

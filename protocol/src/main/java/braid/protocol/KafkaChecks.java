@@ -2,9 +2,11 @@ package braid.protocol;
 
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Stamps;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the Kafka frontend asks before it starts a group or a batch. Tags 220 to 224, and 360. */
@@ -18,22 +20,45 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      * the reply.
      *
      * @param silentShards the {@linkplain #bitOf bits} of the shards that did not answer within a second, for which that may be untrue
+     * @param reached how far the surviving replicas of some of those had come
      */
     @Tag(221)
-    public record Line(long millis, long silentShards) implements Message {
+    public record Line(long millis, long silentShards, List<Reached> reached) implements Message {
+        public static final Line NONE = new Line(0, 0, List.of());
+
+        /** Returns a stamp that all of a silent shard's writes after the line are above, or the highest for any other shard. */
+        public long stampIfSilent(int shard) {
+            return (silentShards & bitOf(shard)) == 0
+                    ? Long.MAX_VALUE
+                    : reached.stream()
+                            .filter(each -> each.shard == shard)
+                            .mapToLong(Reached::stamp)
+                            .findAny()
+                            .orElse(Stamps.NONE);
+        }
+
         /** Shards that are 64 apart share a bit. */
         public static long bitOf(int shard) {
             return 1L << (shard % Long.SIZE);
         }
     }
 
-    /** Asks whether a stream of a feed's first layout has had changes before a millisecond. It needs no leader. */
-    @Tag(222)
-    public record PeekHistory(int feed, int stream, long millis) implements Request<History> {}
+    /** A stamp that a replica of a shard has closed. */
+    public record Reached(int shard, long stamp) {}
 
-    /** If there is none, each shard has a replica that knows of none, though that may be behind. */
+    /** Asks what a stream of a feed's first layout has had before and after a line. It needs no leader. */
+    @Tag(222)
+    public record PeekHistory(int feed, int stream, Line line) implements Request<History> {}
+
+    /**
+     * What the replicas that answer know, though they may be behind.
+     *
+     * @param exists whether a change is stamped before the line. If not, each shard has a replica that knows of none.
+     * @param hasNewer whether a shard that was silent at the line may have had a change since, whatever its stamp
+     * @param endOffset a Kafka offset that is not beyond the end
+     */
     @Tag(223)
-    public record History(boolean exists) implements Message {}
+    public record History(boolean exists, boolean hasNewer, long endOffset) implements Message {}
 
     /** Asks on behalf of a writer of the table. */
     @Tag(224)

@@ -16,6 +16,7 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.Line;
+import braid.protocol.KafkaChecks.PeekHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -122,7 +123,10 @@ final class Commits {
     }
 
     private static CompletableFuture<Optional<KafkaOffset>> check(
-            Call<?> call, String topic, OffsetCommitRequestPartition asked, OffsetCommitResponsePartition answer) {
+            Call<OffsetCommitRequestData> call,
+            String topic,
+            OffsetCommitRequestPartition asked,
+            OffsetCommitResponsePartition answer) {
         String metadata = Objects.requireNonNullElse(asked.committedMetadata(), "");
         if (metadata.length() > MAX_METADATA_CHARS) {
             answer.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
@@ -133,6 +137,7 @@ final class Commits {
                 call.caller()
                         .topic(topic, name.partition())
                         .thenCompose(feed -> check(call, feed, name, asked.committedOffset(), metadata))
+                        .thenCompose(offset -> unlessItSkips(call, offset))
                         .thenApply(Optional::of),
                 why -> {
                     answer.setErrorCode(refuse(call, name, why).code());
@@ -140,7 +145,21 @@ final class Commits {
                 });
     }
 
-    /** One that the shards cannot be asked about is stored with its time, and checked when the group resumes from it. */
+    private static CompletableFuture<KafkaOffset> unlessItSkips(
+            Call<OffsetCommitRequestData> call, KafkaOffset offset) {
+        if (!isMember(call) || !SkipGuard.isNeededFor(call)) {
+            return completedFuture(offset);
+        }
+        return call.broker()
+                .coordinator
+                .find(call.broker(), call.caller(), call.request().groupId())
+                .thenCompose(stored -> stored.wouldSkip(call, call.request().memberId(), offset))
+                .thenCompose(skips -> skips
+                        ? Futures.refused(ErrorCode.CURSOR_EXPIRED, "The commit would pass records that are gone.")
+                        : completedFuture(offset));
+    }
+
+    /** One that the shards' leaders cannot be asked about is left unchecked. */
     private static CompletableFuture<KafkaOffset> check(
             Call<?> call, Feed feed, TopicPartition name, long asked, String metadata) {
         Function<Long, KafkaOffset> toStore =
@@ -161,6 +180,9 @@ final class Commits {
 
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
     private static Errors refuse(Call<?> call, TopicPartition name, BraidException why) {
+        if (why.code() == ErrorCode.CURSOR_EXPIRED) {
+            return Refusals.ofReading(why);
+        }
         if (why.code() != ErrorCode.CURSOR_FOREIGN) {
             return why.isRetryable() ? Refusals.ofGroup(why) : Refusals.ofTopic(why);
         }
@@ -182,14 +204,32 @@ final class Commits {
                     boolean needsLine = known.stream()
                             .anyMatch(offset -> offset.uncheckedAt() == UNDATED
                                     || (!isMember(call) && !stored.group.hasBegun(offset.feed())));
-                    return needsLine
-                            ? call.caller()
-                                    .client
-                                    .call(new DrawLine())
-                                    .thenCompose(line -> store(call, dated(known, line), line))
-                            : store(call, known, null);
+                    if (!needsLine) {
+                        return store(call, known, null);
+                    }
+                    CompletableFuture<List<KafkaOffset>> asked = Futures.all(known.stream()
+                            .map(offset -> askSurvivors(call.caller(), offset))
+                            .toList());
+                    return call.caller()
+                            .client
+                            .call(new DrawLine())
+                            .thenCompose(line -> asked.thenCompose(all -> store(call, dated(all, line), line)));
                 },
                 error -> error);
+    }
+
+    /** An offset that the surviving replicas have reached exists. Any other is checked when the group resumes from it. */
+    private static CompletableFuture<KafkaOffset> askSurvivors(Caller caller, KafkaOffset offset) {
+        if (offset.uncheckedAt() != UNDATED) {
+            return completedFuture(offset);
+        }
+        return Refusals.orElse(
+                caller.topic(offset.feed())
+                        .thenCompose(feed -> caller.client.call(new PeekHistory(feed.id(), offset.stream(), Line.NONE)))
+                        .thenApply(history -> offset.offset() <= history.endOffset()
+                                ? offset.withUncheckedAt(KafkaOffset.CHECKED)
+                                : offset),
+                silence -> offset);
     }
 
     private static List<KafkaOffset> dated(List<KafkaOffset> offsets, Line line) {
@@ -285,16 +325,50 @@ final class Commits {
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
         Supplier<CompletableFuture<GroupTicket>> ticket = askOnceForTicket(call);
+        // A tool that only looks at the group, or is about to move it, must get the offsets that a member is refused.
+        boolean isGuarded = !record.members().isEmpty()
+                && last.seats().stream()
+                        .map(Generation.Seat::profile)
+                        .anyMatch(member -> member.isGuarded()
+                                && member.clientId().equals(call.head().clientId()));
         asked.forEach((topic, partitions) -> topics.add(answer(
-                call,
-                topic,
-                partitions,
-                stored.getOrDefault(topic, Map.of()),
-                pasts.get(topic),
-                last.dropped().mayInclude(topic),
-                ticket,
-                !record.members().isEmpty())));
+                        call,
+                        topic,
+                        partitions,
+                        stored.getOrDefault(topic, Map.of()),
+                        pasts.get(topic),
+                        last.dropped().mayInclude(topic),
+                        ticket,
+                        !record.members().isEmpty())
+                .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
+    }
+
+    private static CompletableFuture<OffsetFetchResponseTopic> refuseIfGone(
+            Call<OffsetFetchRequestData> call, OffsetFetchResponseTopic topic) {
+        return Futures.all(topic.partitions().stream()
+                        .map(start -> refuseIfGone(call, topic.name(), start))
+                        .toList())
+                .thenApply(topic::setPartitions);
+    }
+
+    private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
+            Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start) {
+        int partition = start.partitionIndex();
+        return Refusals.orElse(
+                call.caller()
+                        .topic(topic)
+                        .thenCompose(
+                                feed -> SkipGuard.checkStart(call.caller(), feed, partition, start.committedOffset()))
+                        .thenApply(start::setCommittedOffset),
+                why -> {
+                    if (why.isRetryable()) {
+                        throw why;
+                    }
+                    return SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)
+                            ? start.setErrorCode(Refusals.ofReading(why).code())
+                            : start;
+                });
     }
 
     private static Supplier<CompletableFuture<GroupTicket>> askOnceForTicket(Call<OffsetFetchRequestData> call) {

@@ -11,18 +11,20 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 final class ConsumerMetadata {
     private ConsumerMetadata() {}
 
+    /** Every version begins with the fields of version 0, and kafka-go sends no others though it declares version 1. */
     static List<String> topicsOf(String protocolType, Bytes subscription) {
         return read(
                 protocolType,
                 subscription,
-                bytes -> ConsumerProtocol.deserializeSubscription(bytes).topics());
+                bytes -> ConsumerProtocol.deserializeSubscription(bytes, (short) 0)
+                        .topics());
     }
 
     static List<KafkaPartition> partitionsOf(String protocolType, Bytes assignment) {
         return read(
                 protocolType,
                 assignment,
-                bytes -> ConsumerProtocol.deserializeAssignment(bytes).partitions().stream()
+                bytes -> ConsumerProtocol.deserializeAssignment(bytes, (short) 0).partitions().stream()
                         .map(partition -> new KafkaPartition(partition.topic(), partition.partition()))
                         .toList());
     }
@@ -30,7 +32,7 @@ final class ConsumerMetadata {
     private static <T> List<T> read(String protocolType, Bytes bytes, Function<ByteBuffer, List<T>> parse) {
         try {
             return protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)
-                    ? parse.apply(ByteBuffer.wrap(bytes.copy()))
+                    ? parse.apply(ByteBuffer.wrap(bytes.copy()).position(Short.BYTES))
                     : List.of();
         } catch (RuntimeException otherForm) { // Kafka's parser throws no narrower one for a length that is too large.
             return List.of();

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.KafkaChecks.Reached;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
@@ -30,19 +31,33 @@ record Generation(
     }
 
     /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}. */
-    record Beginning(String topic, long millis, int generation, long lastJoinMillis, long silentShards, long lostFrom) {
+    record Beginning(
+            String topic,
+            long millis,
+            int generation,
+            long lastJoinMillis,
+            long silentShards,
+            long lostFrom,
+            List<Reached> reached) {
         static Beginning of(String topic, Moment moment, int generation) {
-            return new Beginning(topic, moment.millis(), generation, moment.lastJoinMillis(), moment.silentShards(), 0);
+            return new Beginning(
+                    topic,
+                    moment.millis(),
+                    generation,
+                    moment.lastJoinMillis(),
+                    moment.silentShards(),
+                    0,
+                    moment.reached());
         }
 
         /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
         Beginning ended() {
-            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom);
+            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom, reached);
         }
 
         Beginning withLossAfter(long stamp) {
             return new Beginning(
-                    topic, millis, generation, lastJoinMillis, silentShards, Math.min(stamp, lostAfter()) + 1);
+                    topic, millis, generation, lastJoinMillis, silentShards, Math.min(stamp, lostAfter()) + 1, reached);
         }
 
         /** Returns {@link GroupTicket#lostAfter} as it was when the group was told of a loss. */
@@ -51,7 +66,7 @@ record Generation(
         }
 
         Moment moment() {
-            return new Moment(millis, lastJoinMillis, silentShards);
+            return new Moment(millis, lastJoinMillis, silentShards, reached);
         }
     }
 

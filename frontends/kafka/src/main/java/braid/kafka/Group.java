@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +82,8 @@ final class Group {
         this.leader = last.leader();
         for (Seat seat : last.seats()) {
             long joinedAt = seat.joinedAtMillis() > 0 ? seat.joinedAtMillis() : loop.wallMicros() / 1000;
-            Member member =
-                    new Member(seat.profile(), new Moment(joinedAt, seat.lastJoinMillis(), seat.silentShards()), loop);
+            Member member = new Member(
+                    seat.profile(), new Moment(joinedAt, seat.lastJoinMillis(), seat.silentShards(), List.of()), loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
@@ -105,6 +106,11 @@ final class Group {
 
     Collection<Member> members() {
         return members.values();
+    }
+
+    /** Returns the member with an id, if it needs the {@link SkipGuard}. */
+    Optional<Member> guarded(String id) {
+        return Optional.ofNullable(members.get(id)).filter(member -> member.profile.isGuarded());
     }
 
     /** Returns the size of what its members have sent. */
@@ -334,7 +340,7 @@ final class Group {
                 protocolType, profile.metadataFor(protocol).orElse(Bytes.EMPTY)));
     }
 
-    private List<KafkaPartition> partitionsOf(Member member) {
+    List<KafkaPartition> partitionsOf(Member member) {
         return ConsumerMetadata.partitionsOf(protocolType, member.assignment);
     }
 

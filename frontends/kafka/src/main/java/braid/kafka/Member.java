@@ -19,6 +19,7 @@ final class Member {
      * What a consumer says when it joins.
      *
      * @param instance its {@code group.instance.id}, under which it can restart without a rebalance
+     * @param isGuarded see {@link SkipGuard}
      */
     record Profile(
             String id,
@@ -27,7 +28,8 @@ final class Member {
             String host,
             int sessionMillis,
             int rebalanceMillis,
-            List<Protocol> protocols) {
+            List<Protocol> protocols,
+            boolean isGuarded) {
         long bytes() {
             return id.length()
                     + clientId.length()
@@ -52,6 +54,9 @@ final class Member {
 
     long heardAt;
 
+    /** When its offsets were last {@linkplain StoredGroup#watchOffsets checked}. */
+    long checkedAt;
+
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;
 
@@ -62,6 +67,7 @@ final class Member {
         this.profile = profile;
         this.joined = joined;
         this.heardAt = loop.nowMicros();
+        this.checkedAt = heardAt;
     }
 
     static JoinGroupResponseData joinRefusal(String id, Errors why) {

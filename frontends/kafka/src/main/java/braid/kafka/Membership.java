@@ -12,6 +12,7 @@ import braid.protocol.KafkaChecks.Line;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.wire.Bytes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,9 @@ final class Membership {
         if (isNew) {
             call.connection().offeredMemberId = "";
         }
+        List<Protocol> protocols = request.protocols().stream()
+                .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
+                .toList();
         Profile profile = new Profile(
                 id,
                 request.groupInstanceId(),
@@ -83,9 +87,8 @@ final class Membership {
                 call.connection().host(),
                 request.sessionTimeoutMs(),
                 request.rebalanceTimeoutMs() < 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
-                request.protocols().stream()
-                        .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
-                        .toList());
+                protocols,
+                SkipGuard.isNeededFor(call, protocols));
         Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
         CompletableFuture<Line> line = call.caller().client.call(new DrawLine());
         CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
@@ -153,6 +156,7 @@ final class Membership {
                 request.groupId(),
                 stored -> {
                     stored.watchTopics(call.caller());
+                    stored.watchOffsets(call, request.memberId());
                     return completedFuture(reply.apply(stored.group.heartbeat(
                             request.memberId(), request.groupInstanceId(), request.generationId())));
                 },

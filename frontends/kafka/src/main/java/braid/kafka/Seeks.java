@@ -78,13 +78,17 @@ final class Seeks {
                     return which == EARLIEST_TIMESTAMP
                                     && edge.changes() == 0
                                     && Numbering.of(edge).offsetAfter(0) > 0
+                                    && !SkipGuard.isNeededFor(call)
                             ? firstOffset(call, feed, stream)
                             : completedFuture(Numbering.of(edge).offsetAt(edge.changes()));
                 })
                 .thenApply(new ListOffsetsPartitionResponse()::setOffset);
     }
 
-    /** Offset 0 would do for a feed with a reused name too, but clients subtract the beginning from the end. */
+    /**
+     * Offset 0 would do for a feed that begins higher too, but clients subtract the beginning from the end. Those that would
+     * take their own offset 0 for an expired one get 0 all the same.
+     */
     private static CompletableFuture<Long> firstOffset(Call<?> call, Feed feed, int stream) {
         return call.caller()
                 .offset(feed, stream, Goal.RECENT, 0)

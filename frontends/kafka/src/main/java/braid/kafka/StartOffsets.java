@@ -110,8 +110,7 @@ record StartOffsets(
             Start stored = new Start(offset.offset(), false);
             return offset.uncheckedAt() == KafkaOffset.CHECKED || offset.offset() == 0
                     ? completedFuture(stored)
-                    : caller.outages.either(
-                            feed, partition, () -> check(offset, stored), () -> completedFuture(stored));
+                    : caller.outages.either(feed, partition, () -> check(offset, stored), Outages::refusal);
         }
         if (!exists(partition)) {
             return completedFuture(Start.NONE);
@@ -197,12 +196,12 @@ record StartOffsets(
     /** The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. */
     private CompletableFuture<Start> withoutLeaders(int partition, Past past) {
         return caller.client
-                .call(new PeekHistory(feed.id(), partition, past.since.millis()))
+                .call(new PeekHistory(feed.id(), partition, past.since.line()))
                 .thenCompose(history -> {
                     if (!history.exists()) {
                         return completedFuture(Start.ZERO);
                     }
-                    return resumes(past, true) ? Outages.refusal() : completedFuture(Start.NONE);
+                    return resumes(past, true) || history.hasNewer() ? Outages.refusal() : completedFuture(Start.NONE);
                 });
     }
 

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredGroup {
     private static final long WATCH_MICROS = 1_000_000;
     private static final long KEEP_MICROS = 2_000_000;
+    private static final long CHECK_MICROS = 10_000_000;
     private static final int TOPICS_A_WATCH = 256;
     private static final long MEMBER_OVERHEAD_BYTES = 1024;
 
@@ -149,6 +150,41 @@ final class StoredGroup {
                     },
                     missing -> {});
         }
+    }
+
+    /**
+     * Starts a rebalance if a guarded member's offset is gone, so that it asks for that and gets the error. sarama would retry
+     * its fetch for ever, and tell only its logger. Offset 0 may be the start of a group that reads well and never commits.
+     */
+    void watchOffsets(Call<?> call, String memberId) {
+        Member member = group.guarded(memberId).orElse(null);
+        if (member == null || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
+            return;
+        }
+        member.checkedAt = loop.nowMicros();
+        List<KafkaOffset> own = group.partitionsOf(member).stream()
+                .flatMap(each -> offsetIn(new TopicPartition(each.feed(), each.stream())).stream())
+                .filter(offset -> offset.offset() > 0)
+                .toList();
+        var unused = rebalanceIfAnyIsGone(call, own);
+    }
+
+    /** Returns whether a guarded member would commit past records that are gone. A step of one passes none. */
+    CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
+        return group.guarded(memberId)
+                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream())))
+                .filter(last -> next.offset() - last.offset() > 1)
+                .map(last -> rebalanceIfAnyIsGone(call, List.of(last)))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
+    }
+
+    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(Call<?> call, List<KafkaOffset> stored) {
+        return SkipGuard.isAnyGone(call, name, stored).thenApply(isGone -> {
+            if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
+                group.rebalance();
+            }
+            return isGone;
+        });
     }
 
     /** Drops silent members, and tells the cluster that it need not. If it has done so, the group is read again. */

@@ -42,6 +42,21 @@ final class Programs {
         return concat(List.of("kcat"), arguments);
     }
 
+    /** Builds with Debian's packages of Go libraries. */
+    static List<String> go(Path cache, String... arguments) {
+        assumeTrue(Tools.has("go"));
+        assumeWorks("test", "-d", "/usr/share/gocode/src/github.com/Shopify/sarama");
+        return concat(
+                List.of(
+                        "env",
+                        "GO111MODULE=off",
+                        "GOPATH=/usr/share/gocode",
+                        "CGO_ENABLED=0",
+                        "GOCACHE=" + cache,
+                        "go"),
+                arguments);
+    }
+
     private static void assumeWorks(String... command) {
         boolean works;
         try {

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.SeekOptions;
@@ -189,7 +188,11 @@ final class KafkaStartsTest extends Story {
         long before = world.nowMicros();
         commit(TOPIC, "", 2, offset);
         assertThat(world.nowMicros() - before).isLessThan(500_000);
-        assertThat(starts(TOPIC)).containsExactly(2L, offset);
+        if (offset <= 2) {
+            assertThat(starts(TOPIC)).containsExactly(2L, offset);
+        } else {
+            assertMustAskAgain();
+        }
         resume();
 
         save(5, i -> keyOfStream(1));
@@ -232,8 +235,8 @@ final class KafkaStartsTest extends Story {
     }
 
     /** The record's last write is the only date that its offsets have. */
-    @ExpectedToFail
-    void anOldOffsetBeyondTheEndSkipsNothingThoughItsGroupWasStoredAgain() {
+    @Test
+    void anOldOffsetThatWasWithinThePartitionWhenItsGroupWasLastStoredStands() {
         start(3, SHARDS, 20, 2);
         connect();
         save(4, i -> keyOfStream(i % 2));
@@ -242,10 +245,10 @@ final class KafkaStartsTest extends Story {
         save(10, i -> keyOfStream(i % 2));
         storeUnchecked(7, 4);
 
-        assertThat(starts(TOPIC)).as(SYMPTOM).containsExactly(7L, 2L);
+        assertThat(starts(TOPIC)).containsExactly(7L, 4L);
     }
 
-    @ExpectedToFail
+    @Test
     void anUncheckedOffsetBeyondTheEndSkipsNothingThoughItsGroupResumesInAnOutage() {
         start(6, SHARDS, 20, 2);
         connect();
@@ -256,10 +259,10 @@ final class KafkaStartsTest extends Story {
         save(10, i -> keyOfStream(i % 2));
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
         stallSecondPartition();
-        var during = fetch(TOPIC).topics().get(0).partitions().get(1);
+        assertMustAskAgain();
         resume();
 
-        assertThat(during.committedOffset()).as(SYMPTOM).isLessThanOrEqualTo(2);
+        assertThat(starts(TOPIC)).containsExactly(2L, 2L);
     }
 
     @Test
@@ -322,9 +325,9 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);
     }
 
-    /** A second case of {@link KnownIssuesTest#aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing}. */
-    @ExpectedToFail
-    void norDoesItIfItIsDownAgainWhenTheGroupReturns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItIfItIsDownAgainWhenTheGroupAsks(boolean joinsAgain) {
         start(6, SHARDS, 20, 2);
         connect();
         stallSecondPartition();
@@ -333,11 +336,11 @@ final class KafkaStartsTest extends Story {
         resume();
         save(keyOfStream(1));
         stallSecondPartition();
-        join();
+        if (joinsAgain) {
+            join();
+        }
 
-        assertThat(fetch(TOPIC).topics().get(0).partitions())
-                .as(ExpectedToFail.SYMPTOM)
-                .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+        assertMustAskAgain();
         resume();
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);
     }
@@ -431,6 +434,12 @@ final class KafkaStartsTest extends Story {
         commit(TOPIC, "", 1, 1);
         call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
         save(2, this::keyOfStream);
+    }
+
+    private void assertMustAskAgain() {
+        assertThat(fetch(TOPIC).topics().get(0).partitions())
+                .hasSize(2)
+                .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
     }
 
     private void connect() {

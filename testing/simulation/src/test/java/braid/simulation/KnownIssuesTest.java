@@ -8,7 +8,6 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
-import braid.group.Groups;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -33,23 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
-import org.apache.kafka.common.message.JoinGroupResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
-import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.Utils;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -356,43 +339,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aKafkaGroupThatFirstAsksInASecondOutageSkipsNothing() {
-        start(6, 2, 20, 2);
-        String group = IntStream.range(0, 100)
-                .mapToObj(i -> "team" + i)
-                .filter(name -> Groups.shardOf(name, 2) == 0)
-                .findFirst()
-                .orElseThrow();
-        List<SimNode> majority = cluster.replicasOf(1).subList(0, 2);
-        pass(1);
-        majority.forEach(node -> node.host.crash());
-        pass(3);
-        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
-        SimKafkaClient kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
-        String coordinator = joinAlone(kafka, group);
-        pass(3);
-        majority.forEach(SimNode::restart);
-        awaitHealth();
-        pass(2);
-        save(keyOfStream(1));
-        pass(1);
-        majority.forEach(node -> node.host.crash());
-        pass(3);
-
-        var topic = new OffsetFetchRequestTopic().setName("changes").setPartitionIndexes(List.of(1));
-        var fetch = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(topic));
-        var start = world.await(kafka.call(coordinator, fetch, 7, OffsetFetchResponseData.class))
-                .topics()
-                .get(0)
-                .partitions()
-                .get(0);
-
-        assertThat(start)
-                .as(SYMPTOM)
-                .matches(it -> it.committedOffset() == 0 || it.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
-    }
-
-    @ExpectedToFail
     void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
         start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
         cluster.createTable("quiet", 20, "");
@@ -483,35 +429,6 @@ class KnownIssuesTest extends Story {
                 .grants()
                 .get(0)
                 .epoch();
-    }
-
-    /** Has a group's only member given the topic's second partition, and returns the coordinator's address. */
-    private String joinAlone(SimKafkaClient kafka, String group) {
-        var find = new FindCoordinatorRequestData().setKey(group);
-        String coordinator = SimNode.kafkaAddressOf(
-                world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class))
-                        .nodeId());
-        var join = new JoinGroupRequestData()
-                .setGroupId(group)
-                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
-                .setSessionTimeoutMs(600_000)
-                .setRebalanceTimeoutMs(600_000);
-        var topics = ConsumerProtocol.serializeSubscription(new Subscription(List.of("changes")));
-        join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(topics)));
-        var joined = world.await(kafka.call(coordinator, join, 3, JoinGroupResponseData.class));
-        var given = ConsumerProtocol.serializeAssignment(new Assignment(List.of(new TopicPartition("changes", 1))));
-        var sync = new SyncGroupRequestData()
-                .setGroupId(group)
-                .setMemberId(joined.memberId())
-                .setGenerationId(joined.generationId());
-        sync.assignments()
-                .add(new SyncGroupRequestAssignment()
-                        .setMemberId(joined.memberId())
-                        .setAssignment(Utils.toArray(given)));
-        assertThat(world.await(kafka.call(coordinator, sync, 3, SyncGroupResponseData.class))
-                        .errorCode())
-                .isZero();
-        return coordinator;
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
