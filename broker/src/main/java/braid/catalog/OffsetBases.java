@@ -63,6 +63,15 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
         return new OffsetBases(first, own, bases);
     }
 
+    /** Returns the base of a change that was saved at a stamp, in a stream that has only this shard. */
+    public long at(long stamp, int shard) {
+        int era = bases.size();
+        while (era > 0 && recoveries.get(era - 1).keptIn(shard) >= stamp) {
+            era--;
+        }
+        return era == 0 ? first : bases.get(era - 1);
+    }
+
     /** Returns the base of the changes that are saved from now on. */
     public long last() {
         return bases.isEmpty() ? first : bases.get(bases.size() - 1);

@@ -53,9 +53,15 @@ public sealed interface Command {
      * @param pieces with no stamp and no sequence numbers yet
      * @param roomKib the {@link ReplicaRoom} of the leader. It is in the log since all replicas must apply it alike. Older logs
      *     have 0, for no limit
+     * @param marks only in a block of idempotent Kafka producers' changes to pinned tables, which has one batch
      */
     @Tag(6)
-    record Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) implements Command {
+    record Block(
+            int batches,
+            Bytes receipts,
+            List<Piece> pieces,
+            int roomKib,
+            @Nullable ProducerMarks marks) implements Command {
         static final Fields<Block> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Block block) {
@@ -63,6 +69,9 @@ public sealed interface Command {
                 out.writeSized(block.receipts);
                 Records.writeList(out, Piece.class, block.pieces);
                 out.writeSigned(block.roomKib);
+                if (block.marks != null) {
+                    Records.writeNullable(out, ProducerMarks.class, block.marks);
+                }
             }
 
             @Override
@@ -71,12 +80,21 @@ public sealed interface Command {
                         (int) in.readSigned(),
                         in.readSized(),
                         Records.readList(in, Piece.class),
-                        in.hasRemaining() ? (int) in.readSigned() : 0);
+                        in.hasRemaining() ? (int) in.readSigned() : 0,
+                        in.hasRemaining() ? Records.readNullable(in, ProducerMarks.class) : null);
             }
         };
 
+        Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) {
+            this(batches, receipts, pieces, roomKib, null);
+        }
+
+        Block withMarks(ProducerMarks added) {
+            return new Block(batches, receipts, pieces, roomKib, added);
+        }
+
         Block withRoom(int kib) {
-            return new Block(batches, receipts, pieces, kib);
+            return new Block(batches, receipts, pieces, kib, marks);
         }
     }
 }

@@ -321,6 +321,9 @@ public final class Shard implements StateMachine {
         BraidException refusal = null;
         if (command instanceof Block block) {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
+            if (block.marks() != null) {
+                block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
+            }
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
                 long tickStart = context.catalog().dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();

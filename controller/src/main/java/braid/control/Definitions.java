@@ -70,7 +70,10 @@ final class Definitions {
                         }));
         editor.serve(
                 CreateTable.class,
-                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
+                request -> create(
+                        request.ticket(),
+                        request.name(),
+                        draft -> request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request)));
         editor.serve(
                 CreateFeed.class,
                 request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
@@ -118,7 +121,25 @@ final class Definitions {
         });
     }
 
-    private Feed newTable(Draft draft, CreateTable request) {
+    private Feed newPinnedTable(Draft draft, CreateTable request) {
+        int wanted = request.partitions() != 0 ? request.partitions() : request.streams();
+        require(
+                wanted >= 0 && wanted <= Limits.STREAMS,
+                "A table that is partitioned by its producers has 1 to %d partitions, not %d.",
+                Limits.STREAMS,
+                wanted);
+        require(
+                request.streams() == 0 || request.streams() == wanted,
+                "A table that is partitioned by its producers begins with a stream for each partition. Leave out the"
+                        + " number of streams.");
+        require(request.delimiter().isEmpty(), "A table is partitioned by its producers or by a prefix, not by both.");
+        int partitions = streamsOf(wanted, Limits.STREAMS);
+        checkRoomForPartitions(partitions);
+        Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.shards());
+        return feedOf(table.id(), table.name(), List.of(table), List.of(), partitions);
+    }
+
+    private Feed newHashedTable(Draft draft, CreateTable request) {
         require(
                 request.partitions() >= 1 && request.partitions() <= Limits.PARTITIONS,
                 "A table has 1 to %d partitions, not %d.",
@@ -128,7 +149,20 @@ final class Definitions {
                 request.delimiter().length() <= MAX_DELIMITER_CHARS,
                 "The delimiter that ends a key's prefix has at most %d characters.",
                 MAX_DELIMITER_CHARS);
-        long partitions = request.partitions()
+        checkRoomForPartitions(request.partitions());
+        int streams = streamsOf(request.streams(), request.partitions());
+        Table table = Table.create(
+                ids.nextTable(draft),
+                request.name(),
+                request.partitions(),
+                request.delimiter(),
+                catalog.shards(),
+                streams);
+        return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
+    }
+
+    private void checkRoomForPartitions(int added) {
+        long partitions = added
                 + catalog.feeds().stream()
                         .filter(Feed::isTable)
                         .mapToLong(feed -> feed.tables().get(0).partitions())
@@ -139,15 +173,6 @@ final class Definitions {
                     "The tables would have %d partitions in all, and %d shards hold %d. Take fewer, or a cluster with more shards."
                             .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
         }
-        int streams = streamsOf(request.streams(), request.partitions());
-        Table table = Table.create(
-                ids.nextTable(draft),
-                request.name(),
-                request.partitions(),
-                request.delimiter(),
-                catalog.shards(),
-                streams);
-        return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
     }
 
     private Feed newFeed(Draft draft, CreateFeed request) {

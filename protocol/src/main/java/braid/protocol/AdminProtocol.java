@@ -25,10 +25,17 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(121)
     public record Ticket(long number) implements Message {}
 
-    /** Creates a table; with 0 {@code streams}, its own feed gets the default number. */
+    /**
+     * Creates a table; with 0 {@code streams}, its own feed gets the default number. A {@linkplain braid.model.Table#pinned
+     * pinned} table has a partition for each stream, so one of the two numbers may be 0, or both.
+     */
     @Tag(122)
-    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams)
-            implements Request<Created> {}
+    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned)
+            implements Request<Created> {
+        public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
+            this(ticket, name, partitions, delimiter, streams, false);
+        }
+    }
 
     /** Creates a feed; with 0 {@code streams}, it gets the default number. */
     @Tag(123)
