@@ -231,10 +231,10 @@ public interface Catalog {
         return adopted == null ? null : adopted.settings();
     }
 
-    default Dates dates() {
-        Dates dates = get(Schema.DATES, "");
-        return dates == null ? Dates.NONE : dates;
-    }
+    Dates dates();
+
+    /** Takes the shifts of dates that came with a change, which may be ahead of this copy. */
+    void hearOf(List<Dates.Shift> shifts);
 
     /** Returns the retention by time, which is endless while the cluster has no {@link #settings()}. */
     default long retentionMillis() {

@@ -16,6 +16,7 @@ import braid.host.Disk;
 import braid.host.Host;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,7 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
+    private final KnownDates dates = new KnownDates();
     private @Nullable Map<Integer, Feed> tables;
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
@@ -209,6 +212,16 @@ public final class CatalogCopy implements Catalog {
     @Override
     public CompletableFuture<Void> refresh() {
         return refresher.get();
+    }
+
+    @Override
+    public Dates dates() {
+        return dates.get();
+    }
+
+    @Override
+    public void hearOf(List<Dates.Shift> shifts) {
+        dates.hearOf(shifts);
     }
 
     @Override
@@ -371,6 +384,7 @@ public final class CatalogCopy implements Catalog {
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
+        dates.onCopyChanged(Objects.requireNonNullElse(get(Schema.DATES, ""), Dates.NONE), epoch());
     }
 
     static Charter charterIn(List<Fact> some, Charter otherwise) {

@@ -84,7 +84,10 @@ final class Redater {
         Dates dates = context.catalog().dates();
         long lead = leadOf(highest, aheadMillis);
         return firstTaken(dates, Stamps.toMillis(highest) - lead, highest)
-                .thenCombine(idleMillis(highest), (taken, idle) -> new Dates.Shift(highest, lead, taken, idle))
+                .thenCombine(
+                        idleMillis(highest),
+                        (taken, idle) -> new Dates.Shift(
+                                highest, lead, taken, idle, context.catalog().epoch()))
                 .thenCompose(shift -> editor.edit(draft -> {
                     // The clocks may have been set right meanwhile.
                     boolean holds = leadOf(highest, aheadMillis) > lead - DateCheck.LEAST_LEAD_MILLIS;

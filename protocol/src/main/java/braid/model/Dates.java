@@ -22,8 +22,9 @@ public record Dates(List<Shift> shifts) {
      *
      * @param takenFromMillis of the times that the clocks had yet to show again, the first at which a change was saved
      * @param idleMillis how far stamps had come since the last change, as they do when the clocks leap ahead
+     * @param epoch of the catalog that decided it
      */
-    public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis) {}
+    public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis, long epoch) {}
 
     public record Span(long after, long through) {}
 

@@ -13,7 +13,7 @@ class DatesTest {
     @Test
     void aShiftThatDoesNotSayWhereItsChangesEndPassesOverNone() {
         long after = Stamps.ofMillis(900_000);
-        Dates knowing = Dates.NONE.with(new Shift(after, 800_000, 110_000, 780_000));
+        Dates knowing = Dates.NONE.with(new Shift(after, 800_000, 110_000, 780_000, 0));
         Dates unknowing = Dates.NONE.with(
                 Records.decode(Shift.class, Records.encode(ShortShift.class, new ShortShift(after, 800_000, 110_000))));
 
