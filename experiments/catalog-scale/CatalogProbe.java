@@ -55,6 +55,13 @@ final class CatalogProbe {
                 .forEach(id -> world.schedule(world.random().nextLong(STARTS_MICROS), () -> start(id)));
         world.runFor(STARTS_MICROS);
         report("starting");
+        SimHost installer = world.host("installer");
+        BraidClient founding = BraidClient.builder()
+                .servers(FOUNDERS)
+                .loop(installer.loop(), installer.network())
+                .build();
+        world.await(founding.admin().initCluster());
+        installer.kill();
         while (!copy(0).charter().formed()) {
             world.runFor(50_000);
         }

@@ -36,6 +36,7 @@ public final class IdleCosts {
             for (int node = 0; node < 3; node++) {
                 nodes.add(start(folder, node, addresses));
             }
+            client.await(client.admin().initCluster());
             client.await(client.admin().awaitReady());
             makeIdle(client, partitions, groups);
             load(client, WRITES / 2);

@@ -42,6 +42,7 @@ subprocess.run([braid, "security", "init", "--hosts", ",".join(names)], check=Tr
 try:
     for node in range(3):
         start(node)
+    subprocess.run([braid, "cluster", "init"], env=base, check=True)
     pods["bench"] = subprocess.Popen(
         [braid, "bench", root + "/workloads/neighbours/healthy.json", "--server", base["BRAID_SERVER"], "--groups", "--quiet",
          "--set", "warmup_s=8", "--set", "measure_s=36"], env=base)

@@ -69,8 +69,12 @@ class Cluster:
         return self
 
     def up(self, **tables):
-        """Starts all nodes, and makes tables with so many partitions."""
-        self.start().wait()
+        """Starts all nodes, founds the cluster if this is their first start, and makes tables with so many partitions."""
+        is_new = not self.nodes
+        self.start()
+        if is_new:
+            self.cli('cluster', 'init', '--wait', '90s')
+        self.wait()
         for name, partitions in tables.items():
             self.table(name, partitions)
         return self

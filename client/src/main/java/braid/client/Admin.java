@@ -30,6 +30,8 @@ import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.FoundingProtocol.Founded;
+import braid.protocol.FoundingProtocol.InitCluster;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +115,15 @@ public final class Admin {
 
     public CompletableFuture<Reshaped> resize(String feed, int streams) {
         return reshape(feed, new Shape.Resize(streams));
+    }
+
+    /**
+     * Founds a cluster of nodes that run on empty data folders, and changes nothing if they have one. Fails with
+     * {@code CONFLICT} if a node has the data of a cluster that the founders cannot join.
+     */
+    public CompletableFuture<Founded> initCluster() {
+        return CompletableFuture.supplyAsync(() -> client.loop().random().nextLong(), client.loop())
+                .thenCompose(ticket -> client.call(new InitCluster(ticket)));
     }
 
     /** Asks every node how it is. Works while the catalog has no majority. */

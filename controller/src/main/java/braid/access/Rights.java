@@ -11,6 +11,7 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.protocol.AdminProtocol;
+import braid.protocol.FoundingProtocol;
 import braid.protocol.GroupProtocol;
 import braid.protocol.KafkaChecks;
 import braid.protocol.KafkaProtocol;
@@ -33,6 +34,7 @@ import java.util.function.ToIntFunction;
 final class Rights {
     private static final Set<Class<?>> FOR_AN_OUTAGE = Set.of(
             SecurityProtocol.WhoAmI.class,
+            FoundingProtocol.InitCluster.class,
             AdminProtocol.GetStatus.class,
             AdminProtocol.CheckReady.class,
             StatsProtocol.GetStats.class,
@@ -95,6 +97,7 @@ final class Rights {
         // These name every table, feed and group.
         forWatchers(MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
 
+        forClusterAdmins(FoundingProtocol.InitCluster.class);
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
         forClusterAdmins(
@@ -114,7 +117,7 @@ final class Rights {
         }
     }
 
-    /** Returns whether operators need a message to understand or end an outage of the catalog. */
+    /** Returns whether operators need a message to understand or end an outage of the catalog, or to found it. */
     static boolean isForAnOutage(Message message) {
         return FOR_AN_OUTAGE.contains(message.getClass());
     }

@@ -56,8 +56,9 @@ final class Assessment {
                 catalog.members().stream().filter(Member::takesReplicas).count());
     }
 
-    static ClusterStatus of(CatalogCopy catalog, Census census, NodeConfig asked) {
-        return new Assessment(catalog, census).assess(asked);
+    /** {@code unformed} says what a new cluster waits for, and is null for any other. */
+    static ClusterStatus of(CatalogCopy catalog, Census census, NodeConfig asked, @Nullable String unformed) {
+        return new Assessment(catalog, census).assess(asked, unformed);
     }
 
     /** Returns, by shard, the streams that cannot advance without it. */
@@ -80,19 +81,14 @@ final class Assessment {
         return byShard;
     }
 
-    private ClusterStatus assess(NodeConfig asked) {
+    private ClusterStatus assess(NodeConfig asked, @Nullable String unformed) {
         if (catalog.nodes() > 0 && 2 * census.reports().size() <= catalog.nodes()) {
             problems.add(
                     "Node %d, which gave this answer, hears from only %d of %d nodes. It may be the one that is cut off: ask another with --server."
                             .formatted(asked.id(), census.reports().size(), catalog.nodes()));
         }
-        if (catalog.cluster() == 0) {
-            problems.add(Editor.noLeader(catalog).getMessage());
-        } else if (catalog.shards() == 0) {
-            problems.add("The cluster is waiting for its nodes: %d of %d have joined."
-                    .formatted(catalog.nodes(), asked.clusterSize()));
-        } else if (!catalog.charter().formed()) {
-            problems.add("The cluster is electing its first leaders, which takes every node.");
+        if (unformed != null) {
+            problems.add(unformed);
         } else if (catalog.settings() == null) {
             problems.add("The cluster has no retention yet, and trims nothing. It takes one from its nodes' files once"
                     + " they are up, or from 'braid cluster set'.");

@@ -13,17 +13,20 @@ public final class Control {
     private final Editor editor;
     private final Health health;
     private final Founders founders;
+    private final Founding founding;
     private final Handover handover;
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
-        health = new Health(context, catalog, surveyor);
         handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, catalog, editor);
         Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
         founders = new Founders(context, shards.replicas(), catalog, greeter);
+        founding =
+                new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
+        health = new Health(context, catalog, surveyor, founding);
         LostReplicas lost = new LostReplicas(context.self(), shards, catalog);
         Joiner joiner = new Joiner(context, catalog, spreader, founders, lost);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
@@ -32,6 +35,7 @@ public final class Control {
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
         founders.start();
+        founding.start(context.dispatcher());
         new Forks(context, catalog).start();
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
@@ -71,6 +75,11 @@ public final class Control {
     /** Asks every node how it is. While the catalog is down, it goes by this node's copy. */
     public CompletableFuture<ClusterStatus> status() {
         return health.status();
+    }
+
+    /** Says what a new cluster waits for, or returns null once it has formed. */
+    public @Nullable String waitingFor() {
+        return founding.waitingFor();
     }
 
     /** Returns why this node turns clients away, or null if it does not. */

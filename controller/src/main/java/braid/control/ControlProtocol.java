@@ -7,13 +7,14 @@ import braid.catalog.Schema.Card;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
+import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes say to each other about the catalog. Tags 160 to 179. */
+/** What nodes say to each other about the catalog. Tags 160 to 179, and 442. */
 public final class ControlProtocol implements Vocabulary.Protocol {
     /** A request for the catalog's leader. */
     interface ToCatalog<R extends Message> extends ToShard<R> {
@@ -30,6 +31,15 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     /** {@code others} are those of the sought nodes that have lately greeted the sender. */
     @Tag(161)
     record Greeted(Card card, Delta delta, List<Card> others) implements Message {}
+
+    /**
+     * Asks a founder to start an empty replica of the catalog, or as a {@code preview} whether it would. The answer has
+     * the cluster 0 until there is one.
+     *
+     * @param founders how many the sender lists
+     */
+    @Tag(442)
+    record StartCatalog(long ticket, int founders, boolean preview) implements Request<Founded> {}
 
     /** Asks to be recorded as a live node with this card. */
     @Tag(162)

@@ -291,7 +291,7 @@ public final class Editor {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 catalog.cluster() == 0
-                        ? "This node has not joined a cluster yet. Are all of its founders running?"
+                        ? "This node is in no cluster yet. A new one needs 'braid cluster init'. See 'braid cluster status'."
                         : "The catalog, on nodes %s, has no leader within reach. See 'braid cluster status'."
                                 .formatted(catalog.replicasOf(Catalog.SHARD)));
     }

@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Card;
 import braid.link.Futures;
@@ -11,7 +10,6 @@ import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
-import braid.raft.Members;
 import braid.replication.Replicas;
 import java.util.List;
 import java.util.Set;
@@ -23,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles which cluster this node is of, with the founders that its file lists.
  *
- * <p>A founder starts a catalog only when it has heard from all the others that they have none, and no node of a living
- * cluster has called it. So founders with new disks rejoin their cluster rather than found a second. A node that has a
- * catalog stops if most founders are of another cluster.
+ * <p>A founder with an empty disk joins the cluster of any node that calls it. A node that has a catalog stops if most
+ * founders are of another cluster.
  */
 final class Founders {
     /** A node that misses this one dials it within this time, even if an attempt from before the start must fail first. */
@@ -39,12 +36,10 @@ final class Founders {
     private final Greeter greeter;
     private final Links links;
     private final List<String> addresses;
-    private final Set<Integer> unfounded = new TreeSet<>();
+    private final Set<Integer> answering = new TreeSet<>();
     private final Set<Integer> friendly = new TreeSet<>();
     private final Set<Integer> foreign = new TreeSet<>();
     private boolean listened;
-    private boolean called;
-    private boolean founding;
     private boolean folderInDoubt;
     private boolean mayBeLeftOut;
     private long cluster;
@@ -70,10 +65,7 @@ final class Founders {
                         .anyMatch(replica -> replica.members().voters().equals(List.of(context.self())));
         links.checkGreetings(this::onGreeting);
         catalog.onChange(this::reviewLinksIfClusterIsNew);
-        context.loop().schedule(LISTENING_MICROS, () -> {
-            listened = true;
-            foundIfAgreed();
-        });
+        context.loop().schedule(LISTENING_MICROS, () -> listened = true);
         if (catalog.clusterOfFolder() != 0) {
             context.loop().execute(this::greetAll);
         }
@@ -86,6 +78,14 @@ final class Founders {
     /** Returns whether a new cluster would still be waiting for callers, so that there is no need to ask less often. */
     boolean isListening() {
         return !listened && catalog.cluster() == 0;
+    }
+
+    /** Returns the addresses of the founders that have not answered their last greeting. */
+    List<String> silent() {
+        return IntStream.range(0, count())
+                .filter(founder -> !answering.contains(founder))
+                .mapToObj(addresses::get)
+                .toList();
     }
 
     /** Returns why this node must not serve yet, or null. */
@@ -105,6 +105,7 @@ final class Founders {
         return greeter.greetFounder(founder)
                 .thenAccept(other -> onGreeted(founder, other))
                 .exceptionally(error -> {
+                    answering.remove(founder);
                     if (!(Futures.cause(error) instanceof BraidException refusal)) {
                         context.loop().fail(error);
                     } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
@@ -129,8 +130,7 @@ final class Founders {
             throw new BraidException(ErrorCode.UNAVAILABLE, doubt);
         }
         boolean fromACluster = other.node() != LinkProtocol.CLIENT && other.cluster() != 0 && !link.isDialled();
-        if (fromACluster && catalog.cluster() == 0 && isFounder() && !founding) {
-            called = true;
+        if (fromACluster && catalog.cluster() == 0 && isFounder()) {
             askForCopy(link);
         }
     }
@@ -156,6 +156,7 @@ final class Founders {
     private void onGreeted(int founder, Card other) {
         foreign.remove(founder);
         friendly.add(founder);
+        answering.add(founder);
         folderInDoubt &= !isMost(friendly.size());
         if (catalog.cluster() != 0 || !isFounder()) {
             return;
@@ -166,16 +167,6 @@ final class Founders {
                             ErrorCode.INVALID_ARGUMENT,
                             "The founders must be listed by id from 0, but number %d in the list, %s, is node %d."
                                     .formatted(founder, addresses.get(founder), other.node())));
-            return;
-        }
-        unfounded.add(founder);
-        foundIfAgreed();
-    }
-
-    private void foundIfAgreed() {
-        if (listened && !called && catalog.cluster() == 0 && unfounded.size() == count()) {
-            founding = true;
-            replicas.ensure(Catalog.SHARD, new Members(List.copyOf(unfounded), List.of()), true);
         }
     }
 
@@ -191,7 +182,7 @@ final class Founders {
         }
     }
 
-    private boolean isFounder() {
+    boolean isFounder() {
         return context.self() < count();
     }
 

@@ -23,13 +23,15 @@ final class Health {
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
+    private final Founding founding;
     private final Pace pace;
     private @Nullable CompletableFuture<ClusterStatus> next;
 
-    Health(NodeContext context, CatalogCopy catalog, Surveyor surveyor) {
+    Health(NodeContext context, CatalogCopy catalog, Surveyor surveyor, Founding founding) {
         this.context = context;
         this.catalog = catalog;
         this.surveyor = surveyor;
+        this.founding = founding;
         this.pace = new Pace(context.loop(), catalog);
     }
 
@@ -54,7 +56,7 @@ final class Health {
                 ? completedFuture(null)
                 : catalog.refresh().exceptionally(behind -> null);
         return fresh.thenCompose(done -> surveyor.surveyAll())
-                .thenApply(census -> Assessment.of(catalog, census, context.config()))
+                .thenApply(census -> Assessment.of(catalog, census, context.config(), founding.waitingFor()))
                 .thenApply(this::withOutage);
     }
 

@@ -81,7 +81,8 @@ final class ClusterDoctor {
                     status.problems().isEmpty()
                             ? "It has no shards yet."
                             : status.problems().get(0),
-                    "Start all of its nodes, with the same founders.");
+                    "Start all of its nodes, with the same founders."
+                            + (status.cluster() == 0 ? " If it is new, then run 'braid cluster init'." : ""));
         } else {
             doctor.examineShards();
             doctor.examineSettings(catalog.get(Schema.DOUBT, "") != null);

@@ -47,7 +47,8 @@ public final class Monitor {
         this.remoteQueries = new RemoteQueries(context, catalog);
         this.reporter = new Reporter(context, catalog, control, remoteQueries);
         this.control = control;
-        this.readiness = new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog)::run);
+        this.readiness =
+                new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog, control::waitingFor)::run);
         this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
     }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether this node has caught up: each of its replicas is trusted, has its history, is in touch with a majority,
@@ -41,18 +43,22 @@ final class ReadinessCheck {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
+    private final Supplier<@Nullable String> unformed;
     private final long startedAt;
 
-    ReadinessCheck(NodeContext context, Shards shards, CatalogCopy catalog) {
+    /** {@code unformed} says what a new cluster waits for, and gives null for any other. */
+    ReadinessCheck(NodeContext context, Shards shards, CatalogCopy catalog, Supplier<@Nullable String> unformed) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.unformed = unformed;
         this.startedAt = context.loop().nowMicros();
     }
 
     CompletableFuture<Readiness> run() {
-        if (!catalog.charter().formed() && context.loop().nowMicros() - startedAt >= FORMING_AFTER_MICROS) {
-            return completedFuture(Readiness.FORMING);
+        String waitingFor = unformed.get();
+        if (waitingFor != null && context.loop().nowMicros() - startedAt >= FORMING_AFTER_MICROS) {
+            return completedFuture(new Readiness(List.of(), waitingFor));
         }
         if (!catalog.charter().formed() || catalog.member(context.self()) == null) {
             return completedFuture(new Readiness(List.of("This node is not part of a formed cluster yet.")));

@@ -61,6 +61,7 @@ final class HiddenFeedsTest {
     void secureARunningCluster() throws IOException {
         startNodes(null);
         BraidClient anyone = connect("");
+        world.await(anyone.admin().initCluster());
         world.await(anyone.admin().awaitReady());
         world.await(anyone.admin().createTable("orders", 100));
         Feed wages = world.await(anyone.admin().createTable("wages", 100));

@@ -37,6 +37,7 @@ final class LaggingNodeTest {
             NodeConfig config = configOf(node, 4);
             Node.start(world.host("db" + node), config, Security.of(Token.hashOf(first), "none"));
         }
+        world.await(admin.admin().initCluster());
         world.await(admin.admin().awaitReady());
     }
 

@@ -47,6 +47,7 @@ final class RevokedTokensTest {
                 NodeConfig.Policy.DEFAULT,
                 NodeConfig.Tuning.DEFAULT);
         Node.start(world.host("db0"), config, Security.of(Token.hashOf(first), "none"));
+        world.await(admin.admin().initCluster());
         world.await(admin.admin().awaitReady());
     }
 

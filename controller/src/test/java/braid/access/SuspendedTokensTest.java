@@ -47,6 +47,7 @@ final class SuspendedTokensTest {
     @BeforeEach
     void startCluster() throws IOException {
         start(0, 1, 2);
+        world.await(admin.admin().initCluster());
         world.await(admin.admin().awaitReady());
         world.await(admin.admin().createTable("orders", 10));
         leaver = world.await(admin.tokens().create("leaver", "leaver", EVERYTHING));

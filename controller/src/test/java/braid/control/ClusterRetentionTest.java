@@ -121,6 +121,7 @@ class ClusterRetentionTest {
     /** Starts a node for each file, and returns the keys that it then writes to the table {@code orders}. */
     static List<String> form(TestCluster cluster, Policy... files) {
         IntStream.range(0, files.length).forEach(node -> start(cluster, node, files[node]));
+        cluster.init();
         cluster.awaitReady();
         cluster.await(cluster.admin.createTable("orders", 48));
         return IntStream.range(0, 4)

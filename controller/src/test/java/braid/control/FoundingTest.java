@@ -38,7 +38,7 @@ class FoundingTest {
     @Test
     void shardsArePlacedAndTablesMadeOnlyOnceEveryNodeHasJoined() {
         TestCluster cluster = TestCluster.unstarted(6);
-        IntStream.range(0, 5).forEach(cluster::start);
+        foundWithOnly(cluster, 5, 6);
         CompletableFuture<Feed> table = cluster.admin.createTable("orders", 10);
         cluster.runFor(5000);
 
@@ -59,7 +59,7 @@ class FoundingTest {
             }
             forward.accept(envelope, 0);
         });
-        IntStream.range(0, 3).forEach(cluster::start);
+        foundWithOnly(cluster, 3, 90);
         for (int i = 1; i <= 87; i++) {
             cluster.start(3 + i * 37 % 87);
             cluster.runFor(50);
@@ -85,6 +85,7 @@ class FoundingTest {
             }
         });
         IntStream.range(0, 6).forEach(cluster::start);
+        cluster.init();
 
         assertThat(cluster.await(cluster.admin.createTable("orders", 10)).shards())
                 .isEqualTo(12);
@@ -145,6 +146,7 @@ class FoundingTest {
     void copyFromBeforeTheFirstElectionDoesNotStartASecondHistory() {
         TestCluster cluster = TestCluster.unstarted(6);
         IntStream.range(0, 6).forEach(cluster::start);
+        var unused = cluster.admin.initCluster();
         cluster.world.runUntil(() -> cluster.copy(0).shards() > 0);
         List<Fact> unformed = cluster.copy(0).factsAfter(Edition.NONE);
         cluster.await(cluster.admin.createTable("orders", 100));
@@ -213,5 +215,13 @@ class FoundingTest {
         assertThat(cluster.copy(3).cluster()).isZero();
         cluster.awaitReady();
         assertThat(cluster.copy(3).feed("orders")).isNotNull();
+    }
+
+    /** The other nodes stop once they have called the founders, and before they can join. */
+    private static void foundWithOnly(TestCluster cluster, int running, int size) {
+        IntStream.range(0, size).forEach(cluster::start);
+        cluster.runFor(5000);
+        IntStream.range(running, size).forEach(cluster::kill);
+        cluster.init();
     }
 }

@@ -25,6 +25,7 @@ class GreetingTest {
             }
         });
         IntStream.range(0, 3).forEach(cluster::start);
+        cluster.init();
         cluster.world.runUntil(
                 () -> IntStream.range(0, 3).allMatch(node -> cluster.copy(node).cluster() != 0));
         int[] unrecorded = IntStream.range(0, 3)

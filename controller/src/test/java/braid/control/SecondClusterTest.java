@@ -107,14 +107,9 @@ class SecondClusterTest {
         IntStream.range(3, 6).forEach(cluster::start);
         cluster.runFor(20_000);
 
-        if (foundersFirst) {
-            assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
-            assertThat(cluster.refusals.values()).allMatch(refusal -> refusal.code() == ErrorCode.WRONG_CLUSTER);
-        } else {
-            assertThat(IntStream.range(0, 6)
-                            .mapToLong(node -> cluster.copy(node).cluster()))
-                    .isSubsetOf(0L, id);
-        }
+        assertThat(cluster.refusals).isEmpty();
+        assertThat(IntStream.range(0, 6).mapToLong(node -> cluster.copy(node).cluster()))
+                .isSubsetOf(0L, id);
     }
 
     @Test

@@ -17,6 +17,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.FoundingProtocol.Founded;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -68,6 +69,7 @@ final class TestCluster {
     static TestCluster of(int size, long seed) {
         TestCluster cluster = new TestCluster(seed, size);
         IntStream.range(0, size).forEach(cluster::start);
+        cluster.init();
         cluster.awaitReady();
         return cluster;
     }
@@ -204,6 +206,11 @@ final class TestCluster {
         assertThat(future).isCompletedExceptionally();
         return (BraidException)
                 future.handle((value, error) -> Futures.cause(error)).join();
+    }
+
+    /** Founds the cluster, whose nodes must all have been started. */
+    Founded init() {
+        return await(admin.initCluster());
     }
 
     ClusterStatus awaitReady() {

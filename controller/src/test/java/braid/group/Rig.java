@@ -47,6 +47,7 @@ final class Rig {
         world = new World(seed);
         IntStream.range(0, nodes.length).forEach(this::start);
         client = connect(world.host("operator"));
+        world.await(client.admin().initCluster());
         world.await(client.admin().awaitReady());
         world.await(client.admin().createTable("orders", PARTITIONS));
         world.await(client.admin().createFeed(FEED, List.of("orders"), streams));

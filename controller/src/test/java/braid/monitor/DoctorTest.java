@@ -183,6 +183,10 @@ final class DoctorTest {
 
         ward.start(3);
         ward.runFor(10);
+        assertThat(ward.only(Ailment.NOT_FORMED).cause()).contains("braid cluster init");
+
+        ward.world.await(ward.client.admin().initCluster());
+        ward.runFor(10);
         assertThat(ward.findings()).isEmpty();
     }
 

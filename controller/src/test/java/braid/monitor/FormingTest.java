@@ -13,10 +13,12 @@ final class FormingTest {
             Ward ward = Ward.unformed(size);
             for (int node = 0; node < size - 1; node++) {
                 assertThat(ward.askMonitor(node, Monitor::readiness).reasons()).isEmpty();
-                assertThat(ward.askMonitor(node, Monitor::readiness).forming()).isTrue();
+                assertThat(ward.askMonitor(node, Monitor::readiness).waitingFor())
+                        .contains("braid cluster init");
             }
 
             ward.start(size - 1);
+            ward.world.await(ward.client.admin().initCluster());
             ward.runFor(5);
             assertThat(ward.askMonitor(0, Monitor::readiness).reasons()).isEmpty();
             assertThat(ward.askMonitor(0, Monitor::readiness).forming()).isFalse();

@@ -42,6 +42,7 @@ final class Ward {
 
     Ward(int nodes) {
         this(nodes, nodes);
+        world.await(client.admin().initCluster());
         world.await(client.admin().awaitReady());
         world.await(client.admin().createTable("orders", PARTITIONS));
         world.await(client.admin().createFeed("changes", List.of("orders"), 4));

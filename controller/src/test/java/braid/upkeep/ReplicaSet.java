@@ -43,6 +43,7 @@ final class ReplicaSet {
                 .servers(ADDRESSES)
                 .loop(host.loop(), host.network())
                 .build();
+        world.await(client.admin().initCluster());
         world.await(client.admin().awaitReady());
         world.await(client.admin().createTable("orders", 20));
     }

@@ -16,13 +16,15 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * Whether a node is ready.
      *
      * @param reasons a sentence for each reason why it is not
-     * @param forming whether it has done its part, and waits for the other nodes of a new cluster
+     * @param waitingFor if it has done its part, what a new cluster waits for; otherwise empty
      */
-    public record Readiness(List<String> reasons, boolean forming) {
-        public static final Readiness FORMING = new Readiness(List.of(), true);
-
+    public record Readiness(List<String> reasons, String waitingFor) {
         public Readiness(List<String> reasons) {
-            this(reasons, false);
+            this(reasons, "");
+        }
+
+        public boolean forming() {
+            return !waitingFor.isEmpty();
         }
     }
 

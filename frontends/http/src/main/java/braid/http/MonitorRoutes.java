@@ -63,7 +63,9 @@ final class MonitorRoutes {
             if (!readiness.reasons().isEmpty()) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, String.join(" ", readiness.reasons()), RETRY_MILLIS);
             }
-            return readiness.forming() ? Map.of("ready", true, "forming", true) : Map.of("ready", true);
+            return readiness.forming()
+                    ? Map.of("ready", true, "forming", true, "waiting_for", readiness.waitingFor())
+                    : Map.of("ready", true);
         }));
     }
 

@@ -27,6 +27,11 @@ abstract class ClientCommand extends BraidCommand {
         return client;
     }
 
+    /** Returns whether a closed port is tried again until the client's timeout. */
+    boolean waitsForServer() {
+        return false;
+    }
+
     @Override
     final boolean canConnect() {
         return true;
@@ -36,7 +41,7 @@ abstract class ClientCommand extends BraidCommand {
     public final Integer call() throws IOException {
         BraidClient client = configure(BraidClient.builder())
                 .credentials(credentials())
-                .servers(listening(servers()))
+                .servers(waitsForServer() ? servers() : listening(servers()))
                 .zone(variable(BraidClient.ZONE_VARIABLE).orElse(""))
                 .failOnFullDisk()
                 .build();

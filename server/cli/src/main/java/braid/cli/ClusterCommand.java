@@ -18,10 +18,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        description = "Start and stop a cluster on this machine, or show and change any cluster.",
+        description = "Start and stop a cluster on this machine, or found, show and change any cluster.",
         footer = {"  braid cluster up", "  braid cluster kill 1", "  braid cluster start 1", "  braid cluster down"},
         subcommands = {
             ClusterCommand.Up.class,
+            InitCommand.class,
             StatusCommand.class,
             SetCommand.class,
             ClusterCommand.Kill.class,

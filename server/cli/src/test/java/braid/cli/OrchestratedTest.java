@@ -58,7 +58,10 @@ final class OrchestratedTest {
         }
         assertThat(startAndAwaitReady(0)).contains("\"forming\":true");
         startAndAwaitReady(1);
-        startAndAwaitReady(2);
+        assertThat(startAndAwaitReady(2)).contains("braid cluster init");
+        try (BraidClient operator = BraidClient.connect(addresses[0])) {
+            operator.await(operator.admin().initCluster());
+        }
         awaitHealthy();
 
         // These clients are given only the first addresses, and must learn the others.

@@ -83,6 +83,7 @@ final class PackagingIT {
                 bin/braid node run --config conf/test.conf 2>log &
                 trap 'kill $!; wait $! || true' EXIT
                 until grep -q 'has started' log; do kill -0 $!; sleep 0.1; done
+                bin/braid cluster init
                 bin/braid table create orders --partitions 10
                 bin/braid put orders a b
                 if [[ -e /dev/full ]] && bin/braid tail orders --until-now >/dev/full; then exit 1; fi

@@ -225,6 +225,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Founds the cluster, as {@link #up} does for a new one. It is needed again only after every disk was wiped. */
+    public void init() {
+        rollCall(LocalNode.PATIENCE).init();
+    }
+
     /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     public void awaitReady() {
         rollCall(LocalNode.PATIENCE).awaitReady();
@@ -284,7 +289,11 @@ public final class LocalCluster implements AutoCloseable {
                             .formatted(folder.path, size(), folder.firstPort()));
         }
         launcher.writeOptions(plan.nodes(), plan.javaOptions());
+        boolean hasData = folder.nodes().stream().anyMatch(LocalNode::hasJoined);
         launch(folder.nodes());
+        if (!hasData) {
+            init();
+        }
         awaitReady();
         if (!isNew) {
             awaitMembers(running());

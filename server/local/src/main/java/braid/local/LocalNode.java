@@ -162,6 +162,11 @@ final class LocalNode {
         }
     }
 
+    /** Returns whether the data folder has been part of a cluster. */
+    boolean hasJoined() {
+        return Files.exists(data().resolve("catalog")) || Files.exists(data().resolve("cluster"));
+    }
+
     void wipeDisk() {
         Folders.delete(dataAtRest());
     }

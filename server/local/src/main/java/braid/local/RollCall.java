@@ -14,6 +14,10 @@ import java.util.stream.Collectors;
 record RollCall(LocalCluster cluster, List<LocalNode> nodes, Duration patience) {
     private static final Duration ATTEMPT = Duration.ofSeconds(1);
 
+    void init() {
+        retry(cluster.servers(), client -> client.await(client.admin().initCluster()));
+    }
+
     /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     void awaitReady() {
         retry(cluster.servers(), client -> client.await(client.admin().awaitReady()));

@@ -10,6 +10,7 @@ import braid.client.Change;
 import braid.config.NodeConfig;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.link.Futures;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -85,14 +86,31 @@ final class SimCluster {
     private final Set<Dates> datings = new HashSet<>(Set.of(Dates.NONE));
     private int clients;
     private long lastEpoch;
+    private boolean initGiven;
+    private long clusterId;
 
-    /** Starts the nodes, which form a cluster as time passes. */
+    /** Starts the nodes, and has them founded as a cluster as time passes. */
     SimCluster(World world, Plan plan) {
+        this(world, plan, 0);
+    }
+
+    /** The same, with an operator who takes some time to give the command. */
+    SimCluster(World world, Plan plan, long initAfterMicros) {
         this.world = world;
         this.plan = plan;
         IntStream.range(0, plan.nodes).forEach(id -> addNode());
         this.operatorHost = newHost("operator");
         this.operator = client(operatorHost);
+        operatorHost.loop().schedule(initAfterMicros, this::init);
+    }
+
+    /** Gives the command until it succeeds, which faults may put off for longer than the client waits. */
+    private void init() {
+        initGiven = true;
+        Futures.whenDone(operatorHost.loop(), operator.admin().initCluster(), founded -> {}, refusal -> {
+            check(refusal.isRetryable(), "The founding was refused", refusal);
+            init();
+        });
     }
 
     SimNode addNode() {
@@ -325,6 +343,16 @@ final class SimCluster {
         look.run();
         catalog.onChange(look);
         catalog.onChange(() -> datings.add(catalog.dates()));
+        catalog.onChange(() -> checkId(catalog.cluster()));
+    }
+
+    private void checkId(long seen) {
+        if (seen == 0) {
+            return;
+        }
+        check(initGiven, "A cluster was founded without the command", seen);
+        check(clusterId == 0 || clusterId == seen, "A second cluster was founded", seen);
+        clusterId = seen;
     }
 
     /** A recovered catalog that has lost a move's outcome, but not its proposal, makes the move again at a later stamp. */

@@ -39,6 +39,7 @@ public final class Simulation {
     private final World world;
     private final RandomGenerator random;
     private final Consumer<String> log;
+    private final long initAfterMicros;
     private final SimCluster cluster;
     private final List<SimHost> clients = new ArrayList<>();
     private final List<SimReader> readers = new ArrayList<>();
@@ -47,7 +48,8 @@ public final class Simulation {
         this.world = new World(seed);
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
-        this.cluster = new SimCluster(world, randomPlan());
+        this.initAfterMicros = pick(0, 0, 0, 4_000_000);
+        this.cluster = new SimCluster(world, randomPlan(), initAfterMicros);
     }
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
@@ -64,7 +66,7 @@ public final class Simulation {
         boolean lengthy = random.nextInt(25) == 0;
         Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
-            world.runFor(LISTENING_MICROS);
+            world.runFor(Math.max(LISTENING_MICROS, initAfterMicros));
             scatter(pick(1, 4), FOUNDING_MICROS, faults::strikeAtTheFounding);
             world.runFor(FOUNDING_MICROS);
             faults.heal();

@@ -48,6 +48,7 @@ final class FrontendTokenTest {
         for (int node = 0; node < 3; node++) {
             start(node);
         }
+        world.await(admin.admin().initCluster());
         world.await(admin.admin().awaitReady());
     }
 

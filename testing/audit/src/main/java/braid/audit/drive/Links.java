@@ -53,6 +53,7 @@ final class Links implements Closeable {
             cluster.wipeDisk(from);
         }
         nodes.parallelStream().forEach(cluster::start);
+        cluster.init();
         cluster.awaitReady();
         return links;
     }
