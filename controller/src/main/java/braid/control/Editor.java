@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change reads this node's copy and is proposed in the same turn of the loop, and the next waits until it has been
  * applied. A leader has applied all of earlier terms, so a change that commits follows exactly the state that it saw.
+ * A leader that begins to hand over refuses a change that is in its log already. If the handover fails, that change commits
+ * in the same term, so the next waits for it too.
  */
 public final class Editor {
     private static final int MAX_WAITING = 4096;
@@ -55,6 +57,9 @@ public final class Editor {
     private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
     private @Nullable Restatement restatement;
     private boolean busy;
+
+    /** Whether the last change was proposed and is not known to be applied or lost. */
+    private boolean lastInDoubt;
 
     Editor(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
@@ -192,6 +197,7 @@ public final class Editor {
                 context.loop(),
                 completedFuture(Catalog.SHARD)
                         .thenApply(shards::led)
+                        .thenCompose(this::awaitLastChange)
                         .thenCompose(this::settlePast)
                         .thenCompose(step),
                 value -> {
@@ -207,6 +213,18 @@ public final class Editor {
             context.loop().execute(this::runNext);
         }
         return result;
+    }
+
+    private CompletableFuture<Shard> awaitLastChange(Shard shard) {
+        return !lastInDoubt
+                ? completedFuture(shard)
+                : shard.close(Stamps.NONE)
+                        .thenApplyAsync(
+                                closed -> {
+                                    lastInDoubt = false;
+                                    return shards.led(Catalog.SHARD);
+                                },
+                                context.loop());
     }
 
     /** A catalog that has started from copies puts in doubt what it may have lost, before it decides or confirms anything. */
@@ -265,8 +283,14 @@ public final class Editor {
             if (draft.followsLoss()) {
                 lossJobs.forEach(job -> job.accept(draft));
             }
-            return (draft.puts().isEmpty() ? shard.close(Stamps.NONE) : shard.update(draft.puts()))
-                    .thenApply(stamp -> result);
+            if (draft.puts().isEmpty()) {
+                return shard.close(Stamps.NONE).thenApply(stamp -> result);
+            }
+            lastInDoubt = true;
+            return shard.update(draft.puts()).thenApply(stamp -> {
+                lastInDoubt = false;
+                return result;
+            });
         } catch (BraidException refusal) {
             return shard.close(Stamps.NONE).thenCompose(stamp -> CompletableFuture.failedFuture(refusal));
         }
