@@ -34,12 +34,15 @@ class MemoryTest {
     @Test
     void aGroupThatTheHeapHasNoRoomForIsRefusedWhileTheOthersGoOn() {
         restartWith(SMALL_HEAP);
-        assertThat(fill()).isBetween(100L, MANY - 1L);
+        long made = fill();
+        assertThat(made).isBetween(100L, MANY - 1L);
         rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 16 MiB", create("late"));
 
         assertGoesOn("g0");
-        // Nodes that admit groups at the same moment can pass the limit by those.
-        IntStream.rangeClosed(1, 60).forEach(number -> rig.world.await(groups.drop("g" + number)));
+        // A node has room for 352. Nodes pass that by the groups of which they have yet to hear from each other.
+        rig.world.await(groups.list()).stream()
+                .limit(made - 351)
+                .forEach(group -> rig.world.await(groups.drop(group.name())));
         rig.runFor(2000);
         rig.world.await(create("late"));
     }

@@ -29,7 +29,7 @@ class CutFollowersTest extends Story {
         assertThat(status.problems()).anyMatch(problem -> problem.contains("nodes 10, 11 cannot reach each other"));
 
         network.heal();
-        awaitHealth();
+        pass(2); // The shards are healthy all along. An attempt to connect from before must fail first.
         assertThat(status().nodes()).allMatch(node -> node.neededBy().isEmpty());
     }
 
