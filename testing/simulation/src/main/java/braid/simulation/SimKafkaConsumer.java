@@ -129,7 +129,10 @@ final class SimKafkaConsumer {
             var answer = reply.topics().get(0).partitions().get(0);
             check(unlessRetriable(answer.errorCode()) == Errors.NONE, "An edge was refused", this, answer);
             if (offset == EARLIEST_TIMESTAMP) {
-                check(answer.offset() == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
+                // A partition that was empty at a loss has its first record at the base of the next era, a multiple of
+                // 10^7.
+                long position = cluster.history.loss() == null ? answer.offset() : answer.offset() % 10_000_000;
+                check(position == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else {
                 reading.startsAtLatest();
