@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -79,6 +81,9 @@ final class Apis {
 
     static final short API_VERSIONS = new ApiVersionsRequestData().apiKey();
 
+    /** The first version of Produce with record batches. */
+    private static final int FIRST_PRODUCE_ANSWERED = 3;
+
     private record Api<Q extends ApiMessage, R extends ApiMessage>(
             Supplier<Q> request,
             Supplier<R> reply,
@@ -121,6 +126,12 @@ final class Apis {
         add(CreateTopicsRequestData::new, CreateTopicsResponseData::new, 2, 5, TopicAdmin::create);
         add(DescribeConfigsRequestData::new, DescribeConfigsResponseData::new, 1, 4, TopicAdmin::describeConfigs);
         add(DescribeAclsRequestData::new, DescribeAclsResponseData::new, 1, 3, TopicAdmin::describeAcls);
+        add(
+                ConsumerGroupHeartbeatRequestData::new,
+                ConsumerGroupHeartbeatResponseData::new,
+                0,
+                1,
+                Apis::refuseNewGroupProtocol);
     }
 
     /** Reads a request's header, or throws if the connection cannot go on. */
@@ -133,6 +144,13 @@ final class Apis {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "Braid does not answer version " + version + " of the request with API key " + key + ".");
+        }
+        if (key == PRODUCE && version < FIRST_PRODUCE_ANSWERED) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "Version " + version
+                            + " of Produce has the message format from before Kafka 0.11, which Braid does not read."
+                            + " Upgrade the client, or set its broker version to 0.11 or later.");
         }
         return Head.read(frame, known, known && version >= api.firstFlexible);
     }
@@ -174,6 +192,19 @@ final class Apis {
     private CompletableFuture<ApiVersionsResponseData> greet(Call<ApiVersionsRequestData> call) {
         call.connection().software = call.request().clientSoftwareName();
         return completedFuture(versions());
+    }
+
+    /**
+     * Answers as a Kafka broker does that has the new protocol turned off. Were the request not listed, librdkafka would
+     * wait for ever without a word.
+     */
+    private static CompletableFuture<ConsumerGroupHeartbeatResponseData> refuseNewGroupProtocol(
+            Call<ConsumerGroupHeartbeatRequestData> call) {
+        String why = "Braid does not support group.protocol=consumer. Set group.protocol=classic.";
+        call.complain("cannot join its group: " + why);
+        return completedFuture(new ConsumerGroupHeartbeatResponseData()
+                .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                .setErrorMessage(why));
     }
 
     private ApiVersionsResponseData versions() {

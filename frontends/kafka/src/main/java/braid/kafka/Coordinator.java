@@ -9,6 +9,7 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +37,13 @@ final class Coordinator {
                 stored.sweep();
             }
         });
+    }
+
+    /** Returns an owner's group if it is in use here, and reads nothing. */
+    Optional<Group> inUse(String owner, String name) {
+        return Optional.ofNullable(groups.get(new Key(owner, name)))
+                .filter(stored -> !stored.hasFailed() && !stored.isIdle())
+                .map(stored -> stored.group);
     }
 
     CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {

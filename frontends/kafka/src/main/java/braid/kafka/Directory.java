@@ -48,6 +48,11 @@ final class Directory {
         asked = null;
     }
 
+    /** Returns whether the last answer made this frontend the coordinator of any groups. */
+    boolean coordinatesAny() {
+        return known != null && known.bySection().stream().anyMatch(coordinator -> coordinator.node() == self);
+    }
+
     /** Returns whether the last answer made this frontend a group's coordinator. */
     boolean coordinates(String group) {
         return known != null && coordinatorOf(known, group).node() == self;

@@ -8,6 +8,7 @@ import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -33,11 +34,13 @@ final class GroupAdmin {
         List<String> states = call.request().statesFilter();
         CompletableFuture<ListGroupsResponseData> listed = directory
                 .refresh()
-                .thenCompose(brokers -> call.caller().client.groups().list())
+                .thenCompose(brokers -> directory.coordinatesAny()
+                        ? call.caller().client.groups().list()
+                        : completedFuture(List.<GroupSummary>of()))
                 .thenApply(groups -> new ListGroupsResponseData()
                         .setGroups(groups.stream()
                                 .filter(group -> group.kind() == Kind.KAFKA && directory.coordinates(group.name()))
-                                .map(GroupAdmin::listed)
+                                .map(group -> listed(call.broker().coordinator, group))
                                 .filter(group -> states.isEmpty()
                                         || states.stream().anyMatch(group.groupState()::equalsIgnoreCase))
                                 .toList()));
@@ -86,11 +89,16 @@ final class GroupAdmin {
                 why -> why.code() == ErrorCode.CONFLICT ? Errors.NON_EMPTY_GROUP : Refusals.ofGroup(why));
     }
 
-    private static ListedGroup listed(GroupSummary group) {
+    /** Only the coordinator's memory knows of a rebalance. A group that is not in use is kept for consumers' offsets. */
+    private static ListedGroup listed(Coordinator coordinator, GroupSummary stored) {
+        Optional<Group> live = coordinator.inUse(stored.owner(), stored.name());
+        Group.Phase storedPhase = stored.workers().isEmpty() ? Group.Phase.EMPTY : Group.Phase.STABLE;
         return new ListedGroup()
-                .setGroupId(group.name())
-                .setProtocolType(CONSUMER)
-                .setGroupState((group.workers().isEmpty() ? Group.Phase.EMPTY : Group.Phase.STABLE).kafkaName);
+                .setGroupId(stored.name())
+                .setProtocolType(live.map(Group::protocolType)
+                        .filter(type -> !type.isEmpty())
+                        .orElse(CONSUMER))
+                .setGroupState(live.map(Group::phase).orElse(storedPhase).kafkaName);
     }
 
     private static DescribedGroup described(StoredGroup stored) {

@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
@@ -66,7 +68,7 @@ final class TopicAdmin {
     }
 
     private static CompletableFuture<TopicSettings> settings(Call<?> call) {
-        return call.broker().directory.refresh().thenApply(cluster -> new TopicSettings(cluster.retentionMillis()));
+        return call.caller().client.call(new FindBrokers(call.client())).thenApply(TopicSettings::new);
     }
 
     private static CompletableFuture<CreatableTopicResult> create(
@@ -104,14 +106,28 @@ final class TopicAdmin {
         int partitions = streams == 1 ? 1 : TABLE_PARTITIONS;
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
                 ? checkAbsent(call.caller(), result)
+                        .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
+                                ? accepted(checked, topic.numPartitions(), settings)
+                                : checked)
                 : call.caller()
                         .client
                         .admin()
                         .onlyIf(call::awaited)
                         .createTable(topic.name(), partitions, "", streams)
-                        .thenApply(feed -> result.setNumPartitions(Topics.partitionsOf(feed))
-                                .setReplicationFactor((short) 1));
+                        .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
         return Refusals.orElse(created, why -> refusal(result, why));
+    }
+
+    private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {
+        return result.setNumPartitions(partitions)
+                .setReplicationFactor((short) settings.copies)
+                .setConfigs(settings.of(result.name()).entrySet().stream()
+                        .map(setting -> new CreatableTopicConfigs()
+                                .setName(setting.getKey())
+                                .setValue(setting.getValue())
+                                .setReadOnly(true)
+                                .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                        .toList());
     }
 
     private static CreatableTopicResult refusal(CreatableTopicResult result, BraidException why) {
@@ -129,6 +145,7 @@ final class TopicAdmin {
     private static CompletableFuture<DescribeConfigsResult> describe(
             Caller caller, DescribeConfigsResource resource, TopicSettings settings) {
         DescribeConfigsResult result = new DescribeConfigsResult()
+                .setErrorMessage(null)
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
@@ -147,6 +164,8 @@ final class TopicAdmin {
         return settings.of(topic.resourceName()).entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()
+                        .setConfigType(TopicSettings.typeOf(setting.getKey()).id())
+                        .setDocumentation(null)
                         .setName(setting.getKey())
                         .setValue(setting.getValue())
                         .setReadOnly(true)

@@ -1,11 +1,13 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.Brokers;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
 /** A topic has no settings of its own. One is accepted only if Braid does what it asks anyway, or no client can tell. */
@@ -14,18 +16,16 @@ final class TopicSettings {
     private static final String RETENTION = "retention.ms";
     private static final String IN_SYNC = "min.insync.replicas";
 
+    private static final String SIZE = "retention.bytes";
+
     /** What Braid does, in Kafka's words. */
     private static final Map<String, String> FIXED = Map.of(
             CLEANUP,
             "delete",
-            IN_SYNC,
-            "2",
             "max.message.bytes",
             "1048588",
             "message.timestamp.type",
             "CreateTime",
-            "retention.bytes",
-            "-1",
             "unclean.leader.election.enable",
             "false");
 
@@ -55,16 +55,34 @@ final class TopicSettings {
             Pattern.compile(".+-repartition|.+-subscription-(registration|response).*-topic", Pattern.CASE_INSENSITIVE);
 
     private final long retentionMillis;
+    private final boolean hasSizeLimit;
+    final int copies;
 
-    /** Takes the cluster's retention, which is {@code Long.MAX_VALUE} if it has none. */
-    TopicSettings(long retentionMillis) {
-        this.retentionMillis = retentionMillis == Long.MAX_VALUE ? -1 : retentionMillis;
+    TopicSettings(Brokers cluster) {
+        this.retentionMillis = cluster.retentionMillis() == Long.MAX_VALUE ? -1 : cluster.retentionMillis();
+        this.hasSizeLimit = cluster.hasSizeLimit();
+        this.copies = PartitionReplicas.factorOf(cluster.copies());
+    }
+
+    /** Returns the type that Kafka gives to a setting that is reported. */
+    static ConfigType typeOf(String name) {
+        return switch (name) {
+            case CLEANUP -> ConfigType.LIST;
+            case RETENTION, SIZE -> ConfigType.LONG;
+            case IN_SYNC, "max.message.bytes" -> ConfigType.INT;
+            case "unclean.leader.election.enable" -> ConfigType.BOOLEAN;
+            default -> ConfigType.STRING;
+        };
     }
 
     /** Returns the settings to report. MirrorMaker would refuse its own topics for their policy, so they have none. */
     SortedMap<String, String> of(String topic) {
         SortedMap<String, String> settings = new TreeMap<>(FIXED);
         settings.put(RETENTION, Long.toString(retentionMillis));
+        settings.put(IN_SYNC, Integer.toString(copies / 2 + 1));
+        if (!hasSizeLimit) { // Braid's limit is for a node, and no number for a partition would be true.
+            settings.put(SIZE, "-1");
+        }
         if (MIRROR_MAKERS.matcher(topic).matches()) {
             settings.remove(CLEANUP);
         }
@@ -81,8 +99,8 @@ final class TopicSettings {
             case RETENTION ->
                 "Every topic has the cluster's retention, " + retentionMillis + " ms. See 'braid cluster set'.";
             default ->
-                FIXED.containsKey(name)
-                        ? "Every topic of Braid has " + FIXED.get(name) + "."
+                of(topic).containsKey(name)
+                        ? "Every topic of Braid has " + of(topic).get(name) + "."
                         : "Braid's topics have no such setting.";
         };
         return Optional.of("Topic " + topic + " cannot have " + name + "=" + value + ". " + why);
@@ -96,7 +114,8 @@ final class TopicSettings {
                                 && MIRROR_MAKERS.matcher(topic).matches();
                     case RETENTION ->
                         value.equals("-1") && REPARTITIONS.matcher(topic).matches();
-                    case IN_SYNC -> value.equals("1");
+                    case IN_SYNC -> value.equals("1") || value.equals("2");
+                    case SIZE -> value.equals("-1");
                     default -> false;
                 };
     }

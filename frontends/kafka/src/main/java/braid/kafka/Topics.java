@@ -4,10 +4,14 @@ import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
+import braid.protocol.KafkaProtocol.ShardCopies;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -32,9 +36,10 @@ final class Topics {
             MetadataResponseData reply = new MetadataResponseData()
                     .setClusterId(Long.toHexString(brokers.cluster()))
                     .setControllerId(brokers.bySection().get(0).node());
-            for (KafkaProtocol.Broker broker : Stream.concat(brokers.bySection().stream(), Stream.of(brokers.leader()))
-                    .distinct()
-                    .toList()) {
+            Set<KafkaProtocol.Broker> serving = new LinkedHashSet<>(brokers.bySection());
+            serving.add(brokers.leader());
+            serving.addAll(brokers.serving());
+            for (KafkaProtocol.Broker broker : serving) {
                 Address address = Address.parse(broker.address());
                 reply.brokers()
                         .add(new MetadataResponseBroker()
@@ -42,7 +47,7 @@ final class Topics {
                                 .setHost(address.host())
                                 .setPort(address.port()));
             }
-            return topics(call, brokers.leader().node()).thenApply(topics -> {
+            return topics(call, brokers).thenApply(topics -> {
                 reply.topics().addAll(topics);
                 return reply;
             });
@@ -50,7 +55,8 @@ final class Topics {
     }
 
     /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
-    private static CompletableFuture<List<MetadataResponseTopic>> topics(Call<MetadataRequestData> call, int leader) {
+    private static CompletableFuture<List<MetadataResponseTopic>> topics(
+            Call<MetadataRequestData> call, Brokers brokers) {
         List<MetadataRequestTopic> asked = call.request().topics();
         if (asked == null || (asked.isEmpty() && call.version() == 0)) {
             return call.caller()
@@ -59,35 +65,43 @@ final class Topics {
                     .list()
                     .thenApply(feeds -> feeds.stream()
                             .filter(Topics::isTopic)
-                            .map(feed -> describe(feed, leader))
+                            .map(feed -> describe(feed, brokers))
                             .toList());
         }
         call.requireFew(asked);
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()
-                .map(name -> topic(call.caller(), name, leader))
+                .map(name -> topic(call.caller(), name, brokers))
                 .toList());
     }
 
-    private static CompletableFuture<MetadataResponseTopic> topic(Caller caller, String name, int leader) {
+    private static CompletableFuture<MetadataResponseTopic> topic(Caller caller, String name, Brokers brokers) {
         return Refusals.orElse(
-                caller.currentTopic(name).thenApply(feed -> describe(feed, leader)),
+                caller.currentTopic(name).thenApply(feed -> describe(feed, brokers)),
                 why -> new MetadataResponseTopic()
                         .setName(name)
                         .setErrorCode(Refusals.ofTopic(why).code()));
     }
 
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */
-    private static MetadataResponseTopic describe(Feed feed, int leader) {
+    private static MetadataResponseTopic describe(Feed feed, Brokers brokers) {
         MetadataResponseTopic topic = new MetadataResponseTopic().setName(feed.name());
-        for (int partition = 0; partition < partitionsOf(feed); partition++) {
+        Set<Integer> serving =
+                brokers.serving().stream().map(KafkaProtocol.Broker::node).collect(Collectors.toSet());
+        List<ShardCopies> replicas = PartitionReplicas.of(feed, brokers.copies());
+        for (int partition = 0; partition < replicas.size(); partition++) {
+            ShardCopies copies = replicas.get(partition);
             topic.partitions()
                     .add(new MetadataResponsePartition()
                             .setPartitionIndex(partition)
-                            .setLeaderId(leader)
-                            .setReplicaNodes(List.of(leader))
-                            .setIsrNodes(List.of(leader)));
+                            .setLeaderId(brokers.leader().node())
+                            .setReplicaNodes(copies.nodes())
+                            .setIsrNodes(copies.inSync())
+                            .setOfflineReplicas(copies.nodes().stream()
+                                    .filter(node -> !serving.contains(node)
+                                            && !copies.inSync().contains(node))
+                                    .toList()));
         }
         return topic;
     }

@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(22);
+        assertThat(answered).hasSize(23);
     }
 }
