@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether what a client has written or read has survived the cluster's restores and forced recoveries.
@@ -77,6 +78,20 @@ public final class LossJudge {
     /** Asks whether the shards still have all that the reader of a cursor may have seen. */
     public CompletableFuture<Boolean> survived(Cursor cursor) {
         return falseIfUnsafe(confirmAll(List.of(cursor)).thenApply(sound -> true));
+    }
+
+    /** Returns 16 bits of the last recovery's checksum, for a client that has no room for more. */
+    public static char tagOf(Catalog catalog) {
+        return (char) catalog.checksumOfRecovery(catalog.recoveries().size());
+    }
+
+    /** Returns how many recoveries there are up to the one with a tag. A tag of a lost history vouches for none. */
+    public static int recoveriesThroughTag(char tag, Catalog catalog) {
+        int count = catalog.recoveries().size();
+        while (count > 0 && (char) catalog.checksumOfRecovery(count) != tag) {
+            count--;
+        }
+        return count;
     }
 
     /** Fails as a read from any of these cursors would for a lost history. Those of no known feed are left to others. */
@@ -236,8 +251,7 @@ public final class LossJudge {
                         shard.closedStamp(),
                         catalog.recoveries().size(),
                         shard.tenure().now(),
-                        shard.sessions().forgottenThrough(),
-                        lastRecoveryOf(shard.id(), catalog))));
+                        shard.sessions().forgottenThrough())));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
@@ -255,24 +269,39 @@ public final class LossJudge {
     }
 
     /**
-     * Refuses a batch that was sent before a forced recovery of its shard, or of the shard that sent it. It may be a late copy of one that was
-     * acknowledged and then lost, which would now be saved after newer writes. Only its writer can tell.
+     * Returns the refusal for a batch whose sender may have lost writes in the shard, or null. Ask the leader's replica, when the
+     * batch gets its place in the log.
      */
-    static void requireCurrent(Batch batch, EraStart eraStart, Catalog catalog) {
-        boolean ofShard = Batch.isPermanent(batch.session());
-        int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
-        // An HTTP writer keeps its count for good, and may have counted recoveries that the catalog has lost.
-        boolean countsFromBefore = batch.sparse() && !ofShard && batch.recoveries() != Integer.MAX_VALUE;
-        int known = countsFromBefore ? knownTo(batch, catalog) : batch.recoveries();
-        if (catalog.wasRecoveredSince(known, batch.shard())
-                || catalog.wasRecoveredSince(known, sender)
-                || (countsFromBefore && batch.since() < eraStart.stamp())
-                || (countsFromBefore && catalog.wasRestoredAfter(batch.since(), batch.shard()))) {
-            throw new BraidException(
-                    batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,
-                    "Shard %d was recovered by force since this writer began, and may have lost some of its writes."
+    static @Nullable BraidException refusalOf(Batch batch, Shard shard, Catalog catalog) {
+        LogPoint follows = batch.follows();
+        if (follows != null && !has(shard, follows, catalog)) {
+            return new BraidException(
+                    ErrorCode.WRITER_FORGOTTEN,
+                    "Shard %d was restored or recovered by force, and may have lost writes that it had acknowledged to this writer."
                             .formatted(batch.shard()));
         }
+        if (batch.recoveries() == Batch.ANY_RECOVERIES) {
+            return null;
+        }
+        if (Batch.isPermanent(batch.session())) {
+            // It may be a late copy of a part that was acknowledged and then lost, which would now follow newer writes.
+            int intake = (int) (batch.session() - Batch.permanentSession(0));
+            return catalog.wasRecoveredSince(batch.recoveries(), batch.shard())
+                            || catalog.wasRecoveredSince(batch.recoveries(), intake)
+                    ? new BraidException(
+                            ErrorCode.FENCED, "The intake of shard " + intake + " has not heard of a recovery.")
+                    : null;
+        }
+        // The stamps are for the ids of earlier releases, which do not say which recoveries they have counted.
+        boolean isFromBefore = catalog.wasRecoveredSince(knownTo(batch, catalog), batch.shard())
+                || batch.since() < shard.eraStart().stamp()
+                || catalog.wasRestoredAfter(batch.since(), batch.shard());
+        return isFromBefore
+                ? new BraidException(
+                        ErrorCode.WRITER_FORGOTTEN,
+                        "Shard %d was restored or recovered by force since this writer began, and may have lost some of its writes. Check them, and make a new writer."
+                                .formatted(batch.shard()))
+                : null;
     }
 
     /**
@@ -295,14 +324,6 @@ public final class LossJudge {
             known++;
         }
         return known;
-    }
-
-    private static int lastRecoveryOf(int shard, Catalog catalog) {
-        int count = catalog.recoveries().size();
-        while (count > 0 && !catalog.recoveries().get(count - 1).concerns(shard)) {
-            count--;
-        }
-        return catalog.checksumOfRecovery(count);
     }
 
     private static CompletableFuture<Long> closedUnlessAt(Shard shard, long enough, long stamp) {

@@ -4,6 +4,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
 import braid.protocol.LeaderTime;
@@ -131,7 +132,9 @@ final class Proposer {
             bytes += weightOf(write.batch);
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
-            write.refusal = Tenure.hasPassed(write.batch.deadline(), now) ? Tenure.tooLate(shard.id()) : null;
+            write.refusal = Tenure.hasPassed(write.batch.deadline(), now)
+                    ? Tenure.tooLate(shard.id())
+                    : LossJudge.refusalOf(write.batch, shard, leading.context.catalog());
             write.fresh = write.refusal == null && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
@@ -192,6 +195,7 @@ final class Proposer {
         }
         proposed.remove();
         LeaderTime now = shard.tenure().now();
+        LogPoint end = LossJudge.endOf(shard);
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
@@ -200,7 +204,7 @@ final class Proposer {
                 answer(
                         write,
                         new Ack(batch.shard(), batch.session(), batch.number(), entry.stamp(), sequences, null)
-                                .at(now));
+                                .at(now, end));
             } else {
                 answerUnsaved(write, now);
             }
@@ -240,14 +244,22 @@ final class Proposer {
                 ? Stamps.NONE
                 : shard.sessions().stampOfStripped(write.batch);
         if (stamp == Stamps.NONE) {
-            answer(write, known.at(now));
+            answer(write, located(known, now));
             return;
         }
         Futures.whenDone(
                 leading.context.loop(),
                 Recollection.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp),
-                found -> answer(write, found.at(now)),
+                found -> answer(write, located(found, now)),
                 leading.context.loop()::fail);
+    }
+
+    /** A repeat has the point of its first copy. A writer that is told of a loss starts anew from the log's end. */
+    private Ack located(Ack ack, LeaderTime now) {
+        if (ack.failure() == null) {
+            return ack.at(now, new LogPoint(ack.stamp(), shard.marks().epochAt(ack.stamp())));
+        }
+        return ack.failure().code() == ErrorCode.WRITER_FORGOTTEN ? ack.at(now, LossJudge.endOf(shard)) : ack.at(now);
     }
 
     private Ack answerToUnsaved(Write write) {

@@ -210,7 +210,6 @@ public final class Shards {
                 requireDiskSpace(shard, batch);
                 shard.requireRoom();
                 leading.dateCheck.requireDated(shard);
-                LossJudge.requireCurrent(batch, shard.eraStart(), context.catalog());
                 Admission.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {

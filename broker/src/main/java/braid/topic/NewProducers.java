@@ -28,7 +28,7 @@ final class NewProducers {
     /** Returns an id, and tells the nodes that can have an intake. */
     long begin() {
         Catalog catalog = context.catalog();
-        long id = Producers.newId(context.loop().random(), catalog.recoveries().size());
+        long id = ProducerIds.next(context.loop().random(), catalog);
         int step = KafkaProtocol.sectionSize(catalog.shards());
         IntStream.iterate(0, shard -> shard < catalog.shards(), shard -> shard + step)
                 .boxed()

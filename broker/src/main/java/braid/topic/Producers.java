@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +47,6 @@ final class Producers {
 
     /** A producer that has been silent for so long most likely has no unanswered batch. */
     static final long RETRY_MICROS = 900_000_000;
-
-    /** An id has this bit, which the stamps that were once ids lack, then a count of recoveries, then random bits. */
-    private static final long ID_FLAG = 1L << 62;
-
-    private static final int ID_RANDOM_BITS = 50;
 
     /**
      * What is known of a producer in one partition.
@@ -127,7 +121,7 @@ final class Producers {
         }
     }
 
-    /** A producer whose id counts at least {@code recoveries} began after the loss. */
+    /** A producer that began after so many of the catalog's recoveries began after the loss. */
     private record Loss(long at, int recoveries) {}
 
     private final NodeContext context;
@@ -148,11 +142,6 @@ final class Producers {
         this.shard = shard;
         this.forgotten = new Forgotten(shard, prefix);
         this.marks = shard.registers().under(prefix + MARKS).size();
-    }
-
-    /** Returns an id. It is random because anything counted is counted again after a restore. */
-    static long newId(RandomGenerator random, int recoveries) {
-        return ID_FLAG | ((long) recoveries << ID_RANDOM_BITS) | random.nextLong(1L << ID_RANDOM_BITS);
     }
 
     /** Sequence numbers have 31 bits, and wrap. */
@@ -456,12 +445,8 @@ final class Producers {
         return changed.getOrDefault(key, stored == null ? null : markIn(stored));
     }
 
-    private static boolean beganBefore(long producer, Register loss) {
-        return recoveriesBefore(producer) < lossIn(loss).recoveries;
-    }
-
-    private static int recoveriesBefore(long producer) {
-        return producer < ID_FLAG ? 0 : (int) ((producer - ID_FLAG) >>> ID_RANDOM_BITS);
+    private boolean beganBefore(long producer, Register loss) {
+        return ProducerIds.recoveriesBefore(producer, context.catalog()) < lossIn(loss).recoveries;
     }
 
     private static boolean isAfter(@Nullable Register loss, Register mark) {

@@ -5,7 +5,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
+import braid.model.LogPoint;
 import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -86,14 +86,8 @@ final class ProducerSession {
     private long id;
     private long lastNumber;
 
-    /** Of the last saved batch of any session, unless the writer has since been told of a loss. */
-    private long lastStamp = Stamps.NONE;
-
-    /** The shard's {@linkplain SessionOpened#lastRecovery last recovery}, as last heard. */
-    private int lastRecovery;
-
-    /** What that was when the last batch was saved. */
-    private int savedAfter;
+    /** A point in the shard's log that is not before any acknowledged write, of any session, unless that was reported as lost. */
+    private LogPoint reached = LogPoint.START;
 
     /** Where the present attempt went. A refusal from anywhere else is stale. */
     private @Nullable Link link;
@@ -102,7 +96,7 @@ final class ProducerSession {
     private boolean windowWasFull;
     private boolean opening;
 
-    /** Whether the shard may have been recovered by force or have forgotten the session, which must ask before it sends. */
+    /** Whether the shard may have forgotten the session, which must ask before it sends. */
     private boolean stale;
 
     private boolean paused;
@@ -148,13 +142,15 @@ final class ProducerSession {
      * head start.
      */
     void openAhead() {
-        if (isIdle() && lastStamp == Stamps.NONE && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
+        if (isIdle()
+                && reached.equals(LogPoint.START)
+                && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
             long before = id;
             Futures.whenDone(
                     loop,
                     route.link().call(new OpenSession(shard)),
                     answer -> {
-                        if (isIdle() && id == before && lastStamp == Stamps.NONE) {
+                        if (isIdle() && id == before && reached.equals(LogPoint.START)) {
                             onOpened(answer);
                         }
                     },
@@ -217,12 +213,11 @@ final class ProducerSession {
         while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
             Ack answer = inFlight.peek().answer;
             if (answer.failure() != null) {
-                onRefused(answer.failure().toException());
+                onRefused(answer.failure().toException(), answer.point());
                 return;
             }
             InFlight saved = inFlight.remove();
-            lastStamp = answer.stamp();
-            savedAfter = lastRecovery;
+            reached = answer.point();
             onProgress();
             window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
             outcomes.save(saved.writes, answer);
@@ -324,7 +319,7 @@ final class ProducerSession {
                 },
                 refusal -> {
                     if (asked == attempt && refusal.isRetryable()) {
-                        onRefused(refusal);
+                        onRefused(refusal, reached);
                     } else if (asked == attempt) {
                         fail(refusal);
                     }
@@ -334,23 +329,13 @@ final class ProducerSession {
     private void onOpened(SessionOpened answer) {
         stale = false;
         deadlines.onInTime(answer.time(), loop.nowMicros());
-        lastRecovery = answer.lastRecovery();
-        // Only a session's own numbers show a shard that it has lost its batches, so it lasts while the shard remembers
-        // it.
-        if (opened != null && (!inFlight.isEmpty() || (lastNumber > 0 && answer.forgottenThrough() < lastStamp))) {
-            opened = new SessionOpened(opened.since(), answer.recoveries());
-        } else {
+        // Each new session makes the shard forget another's sooner, so this one lasts while the shard remembers it.
+        boolean isRemembered = lastNumber > 0 && answer.forgottenThrough() < reached.stamp();
+        if (opened == null || (inFlight.isEmpty() && !isRemembered)) {
             opened = answer;
             id = loop.random().nextLong();
             lastNumber = 0;
             onProgress();
-        }
-        boolean savedOnlyInEndedSessions = lastStamp != Stamps.NONE && lastNumber == inFlight.size();
-        if (savedOnlyInEndedSessions && savedAfter != lastRecovery) {
-            fail(
-                    new BraidException(
-                            ErrorCode.WRITER_FORGOTTEN,
-                            "The shard was restored or recovered by force, and may have lost writes that it had acknowledged to this writer."));
         }
     }
 
@@ -382,16 +367,18 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                        shard,
-                        id,
-                        session.since(),
-                        batch.number,
-                        acknowledged,
-                        batch.changes,
-                        false,
-                        session.recoveries())
-                .forTables(batch.tableSum())
-                .until(deadlines.next());
+                shard,
+                id,
+                session.since(),
+                batch.number,
+                acknowledged,
+                batch.changes,
+                false,
+                Batch.ANY_RECOVERIES,
+                "",
+                deadlines.next(),
+                batch.tableSum(),
+                acknowledged == 0 ? reached : null);
     }
 
     private InFlight nextBatch() {
@@ -420,8 +407,12 @@ final class ProducerSession {
         route.moveOn();
     }
 
-    private void onRefused(BraidException why) {
+    private void onRefused(BraidException why, LogPoint logEnd) {
         silentStalls = 0;
+        if (why.code() == ErrorCode.TIMED_OUT || why.code() == ErrorCode.WRITER_FORGOTTEN) {
+            // A new leader says one of these first. Its log may lack later batches that an earlier leader called saved.
+            inFlight.forEach(each -> each.answer = null);
+        }
         if (outcomes.waitsOut(why)) {
             // The proxy may be cut from the shard. If the shard is down, trying them all would only cost links.
             if (why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES) {
@@ -433,13 +424,14 @@ final class ProducerSession {
         List<PendingWrites> refused = inFlight.isEmpty() ? List.of() : inFlight.element().writes;
         refused.stream().flatMap(PendingWrites::destinations).forEach(Destination::check);
         BraidException loss = lossOf(refused);
-        if (loss != null) {
+        if (why.code() == ErrorCode.WRITER_FORGOTTEN) {
+            reached = logEnd; // The writes that are left lie before it, and another loss may take those too.
+            abandon(why);
+        } else if (loss != null) {
             abandon(loss);
             failWritesToLostTables(loss);
         } else if (why.code() == ErrorCode.FENCED) {
-            stale = true;
-            inFlight.forEach(each -> each.answer = null); // What was saved and not yet reported may be lost.
-            startOver(MIN_PAUSE_MICROS);
+            startOver(MIN_PAUSE_MICROS); // The leader knows other tables, and the destinations are being checked.
         } else {
             abandon(why);
         }
@@ -466,15 +458,13 @@ final class ProducerSession {
     private void abandon(BraidException why) {
         List<InFlight> abandoned = List.copyOf(inFlight);
         inFlight.clear();
-        if (why.code() == ErrorCode.WRITER_FORGOTTEN) {
-            lastStamp = Stamps.NONE;
-        }
         opened = null;
         startOver(abandoned.isEmpty() ? 0 : Math.max(loop.nowMicros(), deadlines.lapseAt()) - loop.nowMicros());
         BraidException doubt = new BraidException(
                 why.code(), why.getMessage() + " The write was under way, and may or may not have been saved.");
         for (InFlight each : abandoned) {
             if (each.answer != null && each.isSaved()) {
+                reached = each.answer.point();
                 outcomes.save(each.writes, each.answer);
             } else {
                 outcomes.fail(each.writes, doubt);

@@ -5,6 +5,7 @@ import braid.link.LinkProtocol.Time;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.LogPoint;
 import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * writers. After any refusal or doubt it sends every unacknowledged batch of the session again, with the same changes
  * and in order, through any proxy; the shard saves each once. Each copy has a {@linkplain Deadlines deadline}, so that
  * none outlives its writer.
+ *
+ * <p>A writer keeps the {@link LogPoint} of each shard's last acknowledgement. A shard whose log has lost it refuses the writer's next
+ * batch with {@code WRITER_FORGOTTEN}. Within a session the batches' numbers show that, and a new session {@linkplain Batch#follows
+ * names} the point.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
     /** The level at which a writer's batches come to a node, above that of every proxy. */
@@ -72,13 +77,11 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
-     * @param lastRecovery a checksum of the shard's last restore or forced recovery, or 0
      */
     @Tag(13)
-    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough, int lastRecovery)
-            implements Message {
+    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough) implements Message {
         public SessionOpened(long since, int recoveries) {
-            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE, 0);
+            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE);
         }
     }
 
@@ -96,11 +99,12 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param sparse whether the session's numbers may skip, for a sender that numbers its requests across all shards
      * and
      *     finishes each before the next
-     * @param recoveries from {@link SessionOpened}. A batch from before a forced recovery of its shard is refused.
+     * @param recoveries how many a sender knows of that can keep no {@link LogPoint}. After a later one of its shard it is refused.
      * @param token the name of the writer's token, by which leaders share their time. The first node fills it in.
      * @param deadline after which the leader refuses this copy. Only what must be saved however late has none.
      * @param tableSum the sum, over the changes, of their tables' {@linkplain braid.model.Feed#identity() identities}. A table's
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
+     * @param follows a point that the shard's log must have. It is null once {@code acknowledged} shows the same.
      */
     public record Batch(
             int shard,
@@ -113,9 +117,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             int recoveries,
             String token,
             @Nullable LeaderTime deadline,
-            long tableSum) {
+            long tableSum,
+            @Nullable LogPoint follows) {
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
+
+        /** The count of a sender that learns of losses by other means. */
+        public static final int ANY_RECOVERIES = Integer.MAX_VALUE;
 
         private static final int TOKEN_CHARS = 64;
         private static final int OVERHEAD_BYTES = 64;
@@ -134,6 +142,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(Bytes.utf8(batch.token));
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
+                Records.writeNullable(out, LogPoint.class, batch.follows);
             }
 
             @Override
@@ -149,7 +158,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? (int) in.readSigned() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
-                        in.hasRemaining() ? in.readSigned() : ANY_TABLES);
+                        in.hasRemaining() ? in.readSigned() : ANY_TABLES,
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null);
             }
         };
 
@@ -168,28 +178,61 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES);
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
         public Batch(
                 int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
-            this(shard, session, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
+            this(shard, session, since, number, acknowledged, changes, sparse, ANY_RECOVERIES);
         }
 
         public Batch ofToken(String name) {
             return new Batch(
-                    shard, session, since, number, acknowledged, changes, sparse, recoveries, name, deadline, tableSum);
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    name,
+                    deadline,
+                    tableSum,
+                    follows);
         }
 
         public Batch until(LeaderTime last) {
             return new Batch(
-                    shard, session, since, number, acknowledged, changes, sparse, recoveries, token, last, tableSum);
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    token,
+                    last,
+                    tableSum,
+                    follows);
         }
 
         public Batch forTables(long sum) {
             return new Batch(
-                    shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, sum);
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    token,
+                    deadline,
+                    sum,
+                    follows);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
@@ -229,10 +272,12 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /**
      * The outcome of one batch.
      *
+     * @param stamp at which the batch was saved; with {@code WRITER_FORGOTTEN}, at which the shard's log ends
      * @param sequences each change's sequence number in its partition; the same again if the batch is repeated
      * @param failure if set and retryable, the batch may or may not be saved, and the session must be sent again
      * @param time the leader's, if the batch got as far as that
      * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
+     * @param epoch of the stamp; see {@link LogPoint}
      */
     public record Ack(
             int shard,
@@ -242,7 +287,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             long[] sequences,
             @Nullable Failure failure,
             @Nullable LeaderTime time,
-            long leadMillis) {
+            long leadMillis,
+            int epoch) {
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -254,6 +300,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, Failure.class, ack.failure);
                 Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
+                out.writeSigned(ack.epoch);
             }
 
             @Override
@@ -266,22 +313,32 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readLongs(),
                         Records.readNullable(in, Failure.class),
                         Records.readNullable(in, LeaderTime.class),
-                        in.readSigned());
+                        in.readSigned(),
+                        (int) in.readSigned());
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null, 0);
+            this(shard, session, number, stamp, sequences, failure, null, 0, 0);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis);
+            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch);
+        }
+
+        /** Adds the leader's time, and the point in its log that the writer is to keep. */
+        public Ack at(LeaderTime now, LogPoint point) {
+            return new Ack(shard, session, number, point.stamp(), sequences, failure, now, leadMillis, point.epoch());
+        }
+
+        public LogPoint point() {
+            return new LogPoint(stamp, epoch);
         }
 
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis);
+                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch);
         }
 
         /** Returns when the batch was saved. */

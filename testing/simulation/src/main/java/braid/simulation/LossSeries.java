@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /**
  * A run with several losses in a row: restores, forced recoveries, and recoveries that know nothing of the one before.
- * Tables are made in between, one writer outlives it all, and the nodes that were left out return.
+ * Tables are made in between, writers outlive it all, and the nodes that were left out return.
  *
  * <p>Only an operator's command may change what is saved. What can be read after it must stay, and nothing else come back.
  */
@@ -42,6 +42,7 @@ final class LossSeries {
     private final Consumer<String> log;
     private final SimCluster cluster;
     private final BraidClient veteran;
+    private final Veterans veterans;
 
     /** Each change is known by its key, which starts with its table's name. */
     private final Set<String> saved = new TreeSet<>();
@@ -58,6 +59,12 @@ final class LossSeries {
         cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
         veteran = cluster.client(cluster.newHost("veteran"));
         cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
+        log.accept("a series of losses, in " + cluster.plan);
+        awaitHealth();
+        veterans = new Veterans(
+                cluster,
+                List.of(cluster.createTable("accounts", 12, ""), cluster.createTable("visits", 12, "")),
+                (key, acknowledged) -> (acknowledged ? saved : inDoubt).add(key));
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -66,8 +73,6 @@ final class LossSeries {
     }
 
     private void run() {
-        log.accept("a series of losses, in " + cluster.plan);
-        awaitHealth();
         backUp();
         for (int round = random.nextInt(2, 5); round > 0; round--) {
             work();
@@ -90,6 +95,7 @@ final class LossSeries {
         }
         write(veteran);
         write(veteran);
+        veterans.work();
         write(newClient());
         verify();
     }
@@ -176,6 +182,7 @@ final class LossSeries {
         saved.clear();
         inDoubt.clear();
         saved.addAll(readAll());
+        veterans.onLoss(saved);
     }
 
     private void verify() {

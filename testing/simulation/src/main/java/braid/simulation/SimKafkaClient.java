@@ -58,6 +58,7 @@ final class SimKafkaClient {
     private final List<String> silent = new ArrayList<>();
     private int correlation;
     private String software = "";
+    private boolean avoidsDeadNodes;
 
     SimKafkaClient(SimCluster cluster, SimHost host) {
         this.cluster = cluster;
@@ -67,6 +68,11 @@ final class SimKafkaClient {
     /** Has each new connection begin with the name of the client's software. */
     void introduceAs(String name) {
         software = name;
+    }
+
+    /** Has it know at once which machines are off, as metadata would tell it. */
+    void avoidDeadNodes() {
+        avoidsDeadNodes = true;
     }
 
     /** Returns whether the node has hung up on a request, or was left with it in a pause too long to serve it after. */
@@ -86,6 +92,7 @@ final class SimKafkaClient {
     /** Returns any node but those that have lately failed to answer in time, while there is another. */
     String anyNode() {
         List<String> all = cluster.nodes.stream()
+                .filter(node -> !avoidsDeadNodes || node.host.isUp())
                 .map(node -> SimNode.kafkaAddressOf(node.id()))
                 .toList();
         List<String> hopeful =

@@ -92,6 +92,12 @@ final class SimKafkaProducer {
         return this;
     }
 
+    /** For a cluster that has lost most of its nodes, in which trying any node would take minutes. */
+    SimKafkaProducer avoidingDeadNodes() {
+        client.avoidDeadNodes();
+        return this;
+    }
+
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
     Write write(Table table, String key, @Nullable String filler) {
         // Order is promised within a Kafka partition, so to the history each is a writer.

@@ -166,14 +166,15 @@ class LostHistoryTest extends Story {
         for (int i = 0; i < 20; i++) {
             var unused = client.writer().put("newer", "key" + i, "refused");
         }
-        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(client.writer().flush()));
+        assertRefused(
+                ErrorCode.WRITER_FORGOTTEN, () -> world.await(client.writer().flush()));
 
-        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(client.writer().put("newer", "key0", "refused")));
         put(client, "new");
         assertThat(values()).containsExactly("new");
     }
 
-    @ExpectedToFail
+    @Test
     void aWriterThatWasJustToldOfALossIsToldOfTheNext() {
         List<SimDisk.Image> older = backUp();
         put(client, "lost second");
@@ -183,10 +184,9 @@ class LostHistoryTest extends Story {
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
         restore(older, Duration.ZERO);
 
-        CompletableFuture<?> next = client.writer().put("orders", key, "next");
-        world.runUntil(next::isDone);
-
-        assertThat(next).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused again"));
+        put(client, "new");
+        assertThat(values()).containsExactly("new");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -105,8 +104,8 @@ final class RepeatedCountsTest extends Story {
         assertThat(refusal).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
-    /** A producer's id has only the count, which a second restore of one backup repeats too. */
-    @ExpectedToFail
+    /** Both histories have one restore. */
+    @Test
     void aKafkaProducerFromBetweenTwoRestoresIsToldInAPartitionThatItBegins() {
         start(3, 2, 20, 1);
         Table others = cluster.createTable("others", 20, "");
@@ -118,7 +117,7 @@ final class RepeatedCountsTest extends Story {
         restore(backup, Duration.ZERO);
 
         assertThat(end().changes()).isZero();
-        assertThat(produce(others, producer, 0)).as(SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(others, producer, 0)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
     private @Nullable ErrorCode produce(long producer, int sequence) {

@@ -1,0 +1,179 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.client.BraidClient;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Writers of each kind that begin at any point of a {@link LossSeries} and outlive the rest of it. They write seldom, so that several
+ * losses can lie between two writes.
+ *
+ * <p>One that wrote a lost change must get an error before its next success: in that shard for the library and HTTP, and anywhere
+ * for Kafka. The library must also get none while its last write in the shard is kept.
+ */
+final class Veterans {
+    /** How long {@link SimHttp} may wait for a machine that is off, once for each. */
+    private static final long DEAD_NODE_MICROS = 12_000_000;
+
+    private enum Outcome {
+        SAVED,
+        TOLD_OF_LOSS,
+        FAILED
+    }
+
+    private enum Kind {
+        LIBRARY,
+        HTTP,
+        KAFKA
+    }
+
+    private interface Way {
+        Outcome write(Table table, String key);
+    }
+
+    private final SimCluster cluster;
+    private final List<Table> tables;
+    private final BiConsumer<String, Boolean> onAnswer;
+    private final List<Veteran> all = new ArrayList<>();
+    private int writes;
+
+    /** The tables must be in every backup. The listener hears each key, and whether it was acknowledged. */
+    Veterans(SimCluster cluster, List<Table> tables, BiConsumer<String, Boolean> onAnswer) {
+        this.cluster = cluster;
+        this.tables = tables;
+        this.onAnswer = onAnswer;
+    }
+
+    /** Adds a writer of each kind, and has all write a few changes or none. */
+    void work() {
+        all.add(new Veteran(Kind.LIBRARY, library()));
+        all.add(new Veteran(Kind.HTTP, http()));
+        all.add(new Veteran(Kind.KAFKA, kafka()));
+        for (Veteran veteran : all) {
+            int left = cluster.random().nextInt(7);
+            while (left-- > 0) {
+                Table table = cluster.pick(tables);
+                if (veteran.write(table, table.name() + "/" + writes++) != Outcome.SAVED
+                        && cluster.random().nextBoolean()) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /** An operator's command has left only the changes with these keys. */
+    void onLoss(Set<String> kept) {
+        for (Veteran veteran : all) {
+            veteran.lost.clear();
+            veteran.lost.putAll(veteran.acknowledged);
+            veteran.lost.keySet().removeAll(kept);
+        }
+    }
+
+    private Way library() {
+        BraidClient client = cluster.client(cluster.newHost("veteran"));
+        return (table, key) -> await(client.writer()
+                .put(table.name(), key, "value")
+                .handle((saved, failure) -> failure == null
+                        ? Outcome.SAVED
+                        : Futures.isRefusal(failure, ErrorCode.WRITER_FORGOTTEN)
+                                ? Outcome.TOLD_OF_LOSS
+                                : Outcome.FAILED));
+    }
+
+    private Way http() {
+        SimHttp http = new SimHttp(cluster, "veteran");
+        Map<Table, String> ids = new HashMap<>();
+        tables.forEach(table -> ids.put(
+                table,
+                call(http, "POST /v1/tables/" + table.name() + "/writers", "")
+                        .required("writer")
+                        .asText()));
+        return (table, key) -> {
+            ErrorCode error = SimHttp.errorIn(call(
+                    http,
+                    "POST /v1/tables/%s/changes?writer=%s&number=%d".formatted(table.name(), ids.get(table), writes),
+                    "{\"key\":\"%s\",\"value\":\"value\"}".formatted(key)));
+            return error == null
+                    ? Outcome.SAVED
+                    : error == ErrorCode.WRITER_FORGOTTEN ? Outcome.TOLD_OF_LOSS : Outcome.FAILED;
+        };
+    }
+
+    private Way kafka() {
+        SimKafkaProducer producer =
+                new SimKafkaProducer(cluster, true).avoidingDeadNodes().mayBeRefused(error -> {});
+        return (table, key) -> {
+            var write = producer.write(table, key, "");
+            cluster.await("a producer to be answered", producer::isDone, cluster::toString);
+            return producer.saved.contains(write) ? Outcome.SAVED : Outcome.TOLD_OF_LOSS;
+        };
+    }
+
+    private JsonNode call(SimHttp http, String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.call(request, body, answer::complete);
+        cluster.world.tryRunUntil(
+                answer::isDone,
+                cluster.nodes.stream().filter(node -> !node.host.isUp()).count() * DEAD_NODE_MICROS);
+        return await(answer);
+    }
+
+    private <T> T await(CompletableFuture<T> answer) {
+        cluster.await("a writer to be answered", answer::isDone, cluster::toString);
+        return answer.join();
+    }
+
+    private final class Veteran {
+        /** The scope of each acknowledged key of whose loss it has not been told, and of those among them that are lost. */
+        final Map<String, Integer> acknowledged = new TreeMap<>();
+
+        final Map<String, Integer> lost = new TreeMap<>();
+        private final Kind kind;
+        private final Way way;
+
+        /** The scopes in which its last write failed. */
+        private final BitSet failed = new BitSet();
+
+        Veteran(Kind kind, Way way) {
+            this.kind = kind;
+            this.way = way;
+        }
+
+        Outcome write(Table table, String key) {
+            int scope = kind == Kind.KAFKA ? 0 : table.shardOf(table.partitionOf(Bytes.utf8(key)));
+            List<String> untold = lost.keySet().stream()
+                    .filter(each -> lost.getOrDefault(each, -1) == scope)
+                    .toList();
+            Outcome outcome = way.write(table, key);
+            onAnswer.accept(key, outcome == Outcome.SAVED);
+            if (outcome == Outcome.SAVED) {
+                check(untold.isEmpty(), "A writer was not told that its write was lost", kind, untold, key);
+                acknowledged.put(key, scope);
+            } else if (outcome == Outcome.TOLD_OF_LOSS) {
+                check(
+                        kind != Kind.LIBRARY || !untold.isEmpty() || failed.get(scope),
+                        "A writer that lost nothing was told of a loss",
+                        key);
+                untold.forEach(acknowledged::remove);
+                untold.forEach(lost::remove);
+            }
+            failed.set(scope, outcome != Outcome.SAVED);
+            return outcome;
+        }
+    }
+}
