@@ -57,7 +57,8 @@ final class GroupAdmin {
                         .distinct()
                         .map(name -> call.withGroup(
                                         name,
-                                        stored -> completedFuture(described(stored)),
+                                        stored -> completedFuture(
+                                                described(stored, call.request().includeAuthorizedOperations())),
                                         error -> new DescribedGroup().setErrorCode(error.code()))
                                 .thenApply(group -> group.setGroupId(name)))
                         .toList())
@@ -101,7 +102,7 @@ final class GroupAdmin {
                 .setGroupState(live.map(Group::phase).orElse(storedPhase).kafkaName);
     }
 
-    private static DescribedGroup described(StoredGroup stored) {
+    private static DescribedGroup described(StoredGroup stored, boolean withOperations) {
         Group group = stored.group;
         boolean stable = group.phase() == Group.Phase.STABLE;
         DescribedGroup described = new DescribedGroup()
@@ -122,6 +123,6 @@ final class GroupAdmin {
                                     .copy())
                             .setMemberAssignment((stable ? member.assignment : Bytes.EMPTY).copy()));
         }
-        return described;
+        return withOperations ? described.setAuthorizedOperations(AuthorizedOperations.ON_GROUP) : described;
     }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -47,38 +48,49 @@ final class Topics {
                                 .setHost(address.host())
                                 .setPort(address.port()));
             }
-            return topics(call, brokers).thenApply(topics -> {
+            return addTopicsAndOperations(call, brokers, reply);
+        });
+    }
+
+    private static CompletableFuture<MetadataResponseData> addTopicsAndOperations(
+            Call<MetadataRequestData> call, Brokers brokers, MetadataResponseData reply) {
+        boolean onCluster = call.request().includeClusterAuthorizedOperations();
+        boolean onTopics = call.request().includeTopicAuthorizedOperations();
+        return AuthorizedOperations.of(call, onCluster || onTopics).thenCompose(allowed -> {
+            Function<Feed, MetadataResponseTopic> describe = feed -> onTopics
+                    ? describe(feed, brokers).setTopicAuthorizedOperations(allowed.onTopic(feed))
+                    : describe(feed, brokers);
+            return topics(call, describe).thenApply(topics -> {
                 reply.topics().addAll(topics);
-                return reply;
+                return onCluster ? reply.setClusterAuthorizedOperations(allowed.onCluster()) : reply;
             });
         });
     }
 
     /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
     private static CompletableFuture<List<MetadataResponseTopic>> topics(
-            Call<MetadataRequestData> call, Brokers brokers) {
+            Call<MetadataRequestData> call, Function<Feed, MetadataResponseTopic> describe) {
         List<MetadataRequestTopic> asked = call.request().topics();
         if (asked == null || (asked.isEmpty() && call.version() == 0)) {
             return call.caller()
                     .client
                     .admin()
                     .list()
-                    .thenApply(feeds -> feeds.stream()
-                            .filter(Topics::isTopic)
-                            .map(feed -> describe(feed, brokers))
-                            .toList());
+                    .thenApply(feeds ->
+                            feeds.stream().filter(Topics::isTopic).map(describe).toList());
         }
         call.requireFew(asked);
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()
-                .map(name -> topic(call.caller(), name, brokers))
+                .map(name -> topic(call.caller(), name, describe))
                 .toList());
     }
 
-    private static CompletableFuture<MetadataResponseTopic> topic(Caller caller, String name, Brokers brokers) {
+    private static CompletableFuture<MetadataResponseTopic> topic(
+            Caller caller, String name, Function<Feed, MetadataResponseTopic> describe) {
         return Refusals.orElse(
-                caller.currentTopic(name).thenApply(feed -> describe(feed, brokers)),
+                caller.currentTopic(name).thenApply(describe),
                 why -> new MetadataResponseTopic()
                         .setName(name)
                         .setErrorCode(Refusals.ofTopic(why).code()));

@@ -13,11 +13,15 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
@@ -81,6 +85,25 @@ final class KafkaSecurityTest extends SecuredFixture {
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>("wages", "july", "doubled"))
                             .get())
                     .hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void authorizedOperationsAreThoseOfTheToken() throws Exception {
+        Issued key = cluster.token("till", List.of(new Right(Level.WRITE, "orders"), new Right(Level.READ, "wages")));
+        try (var admin = Admin.create(settings(key.secret(), Map.of()))) {
+            var topics = admin.describeTopics(
+                            List.of("orders", "wages"), new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                    .allTopicNames()
+                    .get();
+            var whole = admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true));
+
+            assertThat(topics.get("orders").authorizedOperations())
+                    .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.WRITE);
+            assertThat(topics.get("wages").authorizedOperations())
+                    .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.READ);
+            assertThat(whole.authorizedOperations().get())
+                    .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
         }
     }
 
