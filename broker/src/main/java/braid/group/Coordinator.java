@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.group.GroupRecord.Seat;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -8,6 +9,7 @@ import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
@@ -35,6 +37,7 @@ final class Coordinator {
     final Shard shard;
     private final NodeContext context;
     private final Passes passes;
+    private final UncommittedWatch uncommitted;
     final Sessions sessions = new Sessions(member -> answer(member, true));
 
     /** Null until a worker asks for a page. */
@@ -44,13 +47,21 @@ final class Coordinator {
     private boolean refreshing;
     private boolean stopped;
 
-    Coordinator(NodeContext context, Shard shard, String name, Passes passes, GroupRoom room, DecodedGroups decoded) {
+    Coordinator(
+            NodeContext context,
+            Shard shard,
+            String name,
+            Passes passes,
+            GroupRoom room,
+            DecodedGroups decoded,
+            FeedEnds ends) {
         this.context = context;
         this.passes = passes;
         this.shard = shard;
         this.name = name;
         this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
-        sessions.match(register.stored(), this::expelled);
+        this.uncommitted = new UncommittedWatch(context.loop(), context.catalog(), ends);
+        matchStored();
     }
 
     GroupTicket ticket() {
@@ -94,11 +105,37 @@ final class Coordinator {
     }
 
     CompletableFuture<Synced> join(Join join, Feed feed, Permit permit) {
-        return edit(permit, group -> ifInTime(join.ticket(), group, Edits.join(group, join, feed, permit.owner())))
-                .thenApply(written -> answer(join.member().id(), true));
+        return edit(permit, group -> {
+                    GroupRecord joined = Edits.join(group, join, feed, permit.owner());
+                    uncommitted.requireNotStopped(group, name);
+                    return ifInTime(join.ticket(), group, joined.withMinEpoch(join.minEpoch(), shard.nextStamp() - 1));
+                })
+                .thenApply(written -> unlessStopped(answer(join.member().id(), true)));
     }
 
     CompletableFuture<Synced> sync(Sync sync) {
+        return sync.purpose() == Purpose.LEAVE ? hear(sync) : hear(sync).thenApply(this::unlessStopped);
+    }
+
+    /** Notes that a member is told of a loss in answer to a request, unless its worker may have been gone before the loss. */
+    CompletableFuture<Void> onToldOfLoss(Sync sync) {
+        return sessions.has(sync.member()) && sync.recoveries() >= recoveries()
+                ? register.edit(group -> group == null || sync.recoveries() < recoveries()
+                        ? group
+                        : uncommitted.withTold(group, sync.member()))
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private Synced unlessStopped(Synced answer) {
+        uncommitted.requireNotStopped(register.stored(), name);
+        return answer;
+    }
+
+    private int recoveries() {
+        return context.catalog().recoveries().size();
+    }
+
+    private CompletableFuture<Synced> hear(Sync sync) {
         GroupRecord group = register.stored();
         if (group == null || !sessions.has(sync.member()) || sync.revision() > register.revision()) {
             return syncAfterWrite(sync, List.of());
@@ -108,6 +145,7 @@ final class Coordinator {
             register.requireRoomForStreams();
         }
         sessions.onHeard(sync.member());
+        uncommitted.onHeard(sync.member());
         reports.hear(group, sync);
         learnOfStreams(sync.streams(), group);
         if (sync.purpose() != Purpose.LISTEN) {
@@ -135,6 +173,7 @@ final class Coordinator {
         }
         sessions.tick();
         kafkaWatch.tick();
+        uncommitted.tick(register);
         return register.wasRefused()
                 || sessions.isAnyOverdue()
                 || kafkaWatch.isOverdue(outline)
@@ -143,13 +182,14 @@ final class Coordinator {
 
     void onCatalogChanged() {
         GroupRecord group = register.stored();
-        if (group != null && !group.equals(share(group))) {
+        if (group != null && !group.equals(share(emptiedIfStopped(group)))) {
             write();
         }
+        sessions.answerParked(sync -> sync.recoveries() < recoveries());
     }
 
     boolean isIdle() {
-        return sessions.isEmpty() && !register.isWriting();
+        return sessions.isEmpty() && !register.isWriting() && !uncommitted.isBusy();
     }
 
     void stop() {
@@ -179,7 +219,7 @@ final class Coordinator {
     /** A late copy of its join must not bring the member back. */
     private GroupRecord without(long member, GroupRecord group) {
         passes.revoke(name);
-        return Edits.remove(reports.applyTo(group), member);
+        return Edits.remove(withReports(group), member);
     }
 
     /** Brings a draft up to date with the reports, the silent members and the feed. */
@@ -187,13 +227,39 @@ final class Coordinator {
         if (draft == null || draft.kind() == Kind.KAFKA) {
             return draft == null ? null : kafkaWatch.removeIfOverdue(draft);
         }
-        GroupRecord shared = share(sessions.removeExpired(reports.applyTo(draft)));
-        return share(sessions.vacateOverstayed(shared));
+        GroupRecord group = withReports(draft);
+        for (long silent : sessions.expiredIn(group)) {
+            group = Edits.remove(uncommitted.abandonedBy(group, silent, 0), silent);
+        }
+        group = share(group);
+        for (Member slow : sessions.overstayingIn(group)) {
+            group = uncommitted.abandonedBy(group, slow.id(), slow.sessionMillis());
+        }
+        return share(emptiedIfStopped(sessions.vacateOverstayed(group)));
+    }
+
+    /** Members are checked first, while they still hold the streams that they release. */
+    private GroupRecord withReports(GroupRecord draft) {
+        GroupRecord group = uncommitted.withMembersChecked(draft, reports);
+        for (long member : reports.releasingUnfinished(group)) {
+            group = uncommitted.abandonedBy(group, member, 0);
+        }
+        return reports.applyTo(group);
+    }
+
+    /** Its workers are fenced, and hear why when they join anew. So none of them keeps an operator from moving the group. */
+    private GroupRecord emptiedIfStopped(GroupRecord group) {
+        return UncommittedWatch.isStopped(group, context.catalog())
+                ? group.withMembers(List.of())
+                        .withSeats(group.seats().stream().map(Seat::vacated).toList())
+                : group;
     }
 
     private GroupRecord share(GroupRecord group) {
         Feed feed = context.catalog().feed(group.feed().id());
-        return feed == null || group.kind() == Kind.KAFKA ? group : Sharing.apply(group, feed, shard.nextStamp() - 1);
+        return feed == null || group.kind() == Kind.KAFKA
+                ? group
+                : Sharing.apply(group, feed, group.epochAt(shard.nextStamp() - 1));
     }
 
     /**
@@ -205,6 +271,8 @@ final class Coordinator {
         GroupRecord group = Edits.existing(register.stored(), name);
         Feed feed = context.catalog().feed(group.feed().id());
         return reports.areOfChangesAfter(group)
+                || !group.uncommitted()
+                        .equals(uncommitted.withMembersChecked(group, reports).uncommitted())
                 || (feed != null && (!feed.prefixes().isEmpty() || reports.areInALaterLayout(group, feed)));
     }
 
@@ -222,9 +290,14 @@ final class Coordinator {
     private void onWritten() {
         ticksSinceWrite = 0;
         if (!stopped) {
-            sessions.match(register.stored(), this::expelled);
+            matchStored();
             react();
         }
+    }
+
+    private void matchStored() {
+        sessions.match(register.stored(), this::expelled);
+        uncommitted.onStored(register.stored(), sessions);
     }
 
     /** Answers those for whom there is news, and writes what somebody waits for. After a refusal, a tick does that. */
@@ -234,7 +307,9 @@ final class Coordinator {
             return;
         }
         long revisionWanted = reports.revisionWanted(group);
-        sessions.answerParked(sync -> sync.revision() < revisionWanted || Replies.hasNews(group, reports, sync));
+        sessions.answerParked(sync -> sync.revision() < revisionWanted
+                || sync.recoveries() < recoveries()
+                || Replies.hasNews(group, reports, sync));
         if (!register.isWriting() && !register.wasRefused() && reports.areUrgent(group)) {
             write();
         }
@@ -253,7 +328,7 @@ final class Coordinator {
                 sessions.mayInherit(group, member),
                 committed,
                 Losses.logEndOf(shard),
-                context.catalog().recoveries().size());
+                recoveries());
     }
 
     /** A worker can see a resize before this node's copy of the catalog does. */

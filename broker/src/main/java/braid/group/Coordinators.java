@@ -27,6 +27,7 @@ final class Coordinators implements Shards.Observer {
     private final Set<Shard> led = new HashSet<>();
     private final Chores chores;
     private final GroupRoom room;
+    private final FeedEnds ends;
     private final DecodedGroups decoded;
     private Loop.@Nullable Timer ticker;
 
@@ -34,6 +35,7 @@ final class Coordinators implements Shards.Observer {
         this.context = context;
         this.shards = shards;
         this.chores = new Chores(context.loop());
+        this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
         this.room = new GroupRoom(context, shards);
         this.decoded = new DecodedGroups(context.host().heapBytes());
     }
@@ -73,7 +75,8 @@ final class Coordinators implements Shards.Observer {
         if (ticker == null) {
             ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
         }
-        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name, passes, room, decoded));
+        return byGroup.computeIfAbsent(
+                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends));
     }
 
     private void startIfNeeded(Shard shard, String group) {

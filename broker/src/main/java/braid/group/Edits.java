@@ -53,6 +53,10 @@ final class Edits {
                 member.choice().streams().size() <= Limits.STREAMS,
                 "A worker chooses at most %d streams.",
                 Limits.STREAMS);
+        require(
+                join.minEpoch() >= 0 && join.minEpoch() <= GroupProtocol.HIGHEST_MIN_EPOCH,
+                "A worker's minimum epoch is from 0 to %d.",
+                GroupProtocol.HIGHEST_MIN_EPOCH);
         GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, owner);
         checkKind(group, join.group(), join.kind());
         checkFeed(group, join.group(), feed.identity());

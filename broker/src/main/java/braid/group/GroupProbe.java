@@ -44,7 +44,7 @@ public final class GroupProbe {
 
     /** Adds the lag to the answer to {@link #show}. */
     public CompletableFuture<GroupStatus> measure(Message shown) {
-        return lagMeter.measure((GroupStatus) shown).thenApply(status -> Statuses.withLaterStreams(status, catalog));
+        return Statuses.measured((GroupStatus) shown, lagMeter, catalog);
     }
 
     /** Marks the streams whose checkpoints lie in a lost history. Unlike the rest, it waits for shards without a leader. */
@@ -58,6 +58,6 @@ public final class GroupProbe {
     }
 
     public static boolean isMarkedLost(StreamStatus stream) {
-        return stream.lag().equals(LostCheckpoints.MARK);
+        return stream.lag().equals(LostCheckpoints.MARK) || stream.lag().equals(Statuses.STOPPED);
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param members in the order in which they joined
  * @param seats one for every stream that the feed has ever had, since a rewind needs the retired ones too; or one for
  *     the whole feed
+ * @param epochFloor null unless a worker has asked for higher epochs than the shard's stamps give
  */
 record GroupRecord(
         Kind kind,
@@ -33,8 +34,13 @@ record GroupRecord(
         Located start,
         List<Member> members,
         List<Seat> seats,
-        KafkaGroup kafka) {
+        KafkaGroup kafka,
+        @Nullable UncommittedWork uncommitted,
+        @Nullable EpochFloor epochFloor) {
     static final long NOBODY = 0;
+
+    /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
+    record EpochFloor(long stamp, long epoch) {}
 
     record FeedName(int id, long identity, String name) {}
 
@@ -43,7 +49,7 @@ record GroupRecord(
      *
      * @param holder the member that may read it
      * @param heir the member that should; it gets the stream once the holder has let go
-     * @param epoch of the last grant: just below the stamp of the write that made it
+     * @param epoch of the last grant: {@link #epochAt} the stamp just below the write that made it
      * @param leaderEpoch with {@code recoveries} and {@code earliestAt}, the position's {@link Lineage}
      */
     record Seat(
@@ -89,12 +95,52 @@ record GroupRecord(
                 Kind.KAFKA, owner, new FeedName(0, 0, ""), new Located(0, 0), List.of(), List.of(), kafka);
     }
 
+    GroupRecord(
+            Kind kind,
+            String owner,
+            FeedName feed,
+            Located start,
+            List<Member> members,
+            List<Seat> seats,
+            KafkaGroup kafka) {
+        this(kind, owner, feed, start, members, seats, kafka, null, null);
+    }
+
+    @Override
+    public UncommittedWork uncommitted() {
+        return uncommitted == null ? UncommittedWork.NONE : uncommitted;
+    }
+
+    GroupRecord with(UncommittedWork work) {
+        return work.equals(uncommitted())
+                ? this
+                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor);
+    }
+
+    /** Makes all grants from a stamp on have at least an epoch. */
+    GroupRecord withMinEpoch(long epoch, long stamp) {
+        return epoch <= epochAt(stamp)
+                ? this
+                : new GroupRecord(
+                        kind, owner, feed, start, members, seats, kafka, uncommitted, new EpochFloor(stamp, epoch));
+    }
+
+    long epochAt(long stamp) {
+        return epochFloor == null ? stamp : epochFloor.epoch + (stamp - epochFloor.stamp);
+    }
+
+    /** Returns a stamp of the group's past, at or after that of the grant with an epoch. */
+    long stampOfGrant(long epoch) {
+        return epochFloor == null ? epoch : epochFloor.stamp + Math.max(0, epoch - epochFloor.epoch);
+    }
+
     GroupRecord withMembers(List<Member> others) {
-        return new GroupRecord(kind, owner, feed, start, others, seats, kafka);
+        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor)
+                .with(uncommitted().ofOnly(others));
     }
 
     GroupRecord withSeats(List<Seat> others) {
-        return new GroupRecord(kind, owner, feed, start, members, others, kafka);
+        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor);
     }
 
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
@@ -108,7 +154,7 @@ record GroupRecord(
 
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
-        return new GroupRecord(kind, owner, feed, to, members, moved, kafka);
+        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor);
     }
 
     @Nullable

@@ -85,9 +85,9 @@ public final class Groups {
     private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
         context.dispatcher().serve(type, (link, request) -> {
             context.leaders().requireRoom();
-            return measurings
-                    .run(() -> this.<GroupStatus, Q>forward(link, request), new LagMeter(context)::measure)
-                    .thenApply(status -> Statuses.withLaterStreams(status, context.catalog()));
+            return measurings.run(
+                    () -> this.<GroupStatus, Q>forward(link, request),
+                    status -> Statuses.measured(status, new LagMeter(context), context.catalog()));
         });
     }
 

@@ -10,8 +10,10 @@ import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Tenure;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class Reports {
 
     private final Map<Integer, Heard> byStream = new TreeMap<>();
     private List<Seat> searchedSeats = List.of();
-    private long lastGrant;
+    private long lastEpoch;
 
     /** Takes a worker's reports on the streams that it holds. */
     void hear(GroupRecord group, Sync sync) {
@@ -64,6 +66,32 @@ final class Reports {
             }
         });
         return group.withSeats(seats);
+    }
+
+    /** Returns the members that release a stream although they were given changes of it which they do not call done. */
+    List<Long> releasingUnfinished(GroupRecord group) {
+        return byStream.values().stream()
+                .filter(heard -> heard.report.tenure() == Tenure.RELEASED
+                        && heard.report.done() != null
+                        && heard.report.done().position().completeStamp() < heard.report.busyThrough()
+                        && heard.report.stream() < group.seats().size()
+                        && isHeld(group, heard.member, heard.report))
+                .map(Heard::member)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the members that hold a stream for which they have reported no cursor from after so many recoveries. */
+    Set<Long> holdersNotReadAfter(int recoveries, GroupRecord group) {
+        Set<Long> holders = new HashSet<>();
+        for (int stream = 0; stream < group.seats().size(); stream++) {
+            Heard heard = byStream.get(stream);
+            Cursor done = heard != null && isHeld(group, heard.member, heard.report) ? heard.report.done() : null;
+            if (done == null || done.recoveries() != recoveries) {
+                holders.add(group.seats().get(stream).holder());
+            }
+        }
+        return holders;
     }
 
     /** Returns the hand-off at which a stream's present holder waits. */
@@ -155,9 +183,9 @@ final class Reports {
     private long lastGrant(GroupRecord group) {
         if (group.seats() != searchedSeats) {
             searchedSeats = group.seats();
-            lastGrant = searchedSeats.stream().mapToLong(Seat::epoch).max().orElse(0);
+            lastEpoch = searchedSeats.stream().mapToLong(Seat::epoch).max().orElse(0);
         }
-        return lastGrant;
+        return group.stampOfGrant(lastEpoch);
     }
 
     /** Requests take different ways, so they can overtake each other. */

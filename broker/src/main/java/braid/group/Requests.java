@@ -94,6 +94,11 @@ final class Requests {
         }
         if (request instanceof Sync sync) {
             return losses.check(coordinator, sync)
+                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                            ? coordinator
+                                    .onToldOfLoss(sync)
+                                    .thenCompose(noted -> CompletableFuture.failedFuture(failure))
+                            : CompletableFuture.failedFuture(failure))
                     .thenCompose(sound -> sync(coordinators.of(shards.led(shard.id()), name), sync));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);

@@ -26,7 +26,7 @@ final class Seek {
     private Seek() {}
 
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
-        GroupRecord group = Edits.inactive(present, seek.group());
+        GroupRecord group = UncommittedWatch.resumed(Edits.inactive(present, seek.group()), catalog);
         if (!seek.offsets().isEmpty()) {
             Edits.checkKind(group, seek.group(), Kind.KAFKA);
             return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));

@@ -136,14 +136,22 @@ final class Sessions {
         return byMember.values().stream().anyMatch(session -> session.isExpired() || session.hasOverstayed());
     }
 
-    GroupRecord removeExpired(GroupRecord group) {
-        GroupRecord left = group;
-        for (Map.Entry<Long, Session> each : byMember.entrySet()) {
-            if (each.getValue().isExpired()) {
-                left = Edits.remove(left, each.getKey());
-            }
-        }
-        return left;
+    List<Long> expiredIn(GroupRecord group) {
+        return byMember.entrySet().stream()
+                .filter(each -> each.getValue().isExpired() && group.member(each.getKey()) != null)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the members from which {@link #vacateOverstayed} takes a stream. */
+    List<Member> overstayingIn(GroupRecord group) {
+        Set<Long> holders = group.seats().stream()
+                .filter(seat -> isOverstayed(group, seat))
+                .map(Seat::holder)
+                .collect(Collectors.toSet());
+        return group.members().stream()
+                .filter(member -> holders.contains(member.id()))
+                .toList();
     }
 
     GroupRecord vacateOverstayed(GroupRecord group) {

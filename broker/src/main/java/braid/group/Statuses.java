@@ -18,11 +18,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group for its operators, all but its lag. */
 final class Statuses {
+    /** The lag of every stream of a group that {@link UncommittedWatch} has stopped. */
+    static final Lag STOPPED = new Lag(
+            0, 0, "A worker that dropped out may have processed what a forced recovery or a restore has given up.");
+
     private Statuses() {}
+
+    /** Adds the lag to what a coordinator has said of its group. */
+    static CompletableFuture<GroupStatus> measured(GroupStatus status, LagMeter meter, Catalog catalog) {
+        return status.streams().stream().anyMatch(stream -> stream.lag().equals(STOPPED))
+                ? CompletableFuture.completedFuture(status)
+                : meter.measure(status).thenApply(measured -> withLaterStreams(measured, catalog));
+    }
 
     static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
         if (stored.kind() == Kind.KAFKA) {
@@ -31,6 +43,7 @@ final class Statuses {
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
         GroupRecord group = reports.applyTo(feed == null ? stored : stored.withSeats(stored.seatsFor(feed)));
+        Lag lag = UncommittedWatch.isStopped(stored, catalog) ? STOPPED : Lag.NONE;
         List<StreamStatus> streams = new ArrayList<>();
         for (int stream = 0; stream < group.seats().size(); stream++) {
             Member holder = group.member(group.seats().get(stream).holder());
@@ -49,7 +62,7 @@ final class Statuses {
                     handOff == null || givers.isEmpty()
                             ? null
                             : new Wait(handOff.stamp(), givers, catalog.dates().millisOf(handOff.stamp())),
-                    Lag.NONE));
+                    lag));
         }
         return new GroupStatus(group.summary(name), streams);
     }
@@ -58,7 +71,7 @@ final class Statuses {
      * Adds the streams that this node knows and a coordinator did not, with an unknown lag. That coordinator is cut from the catalog,
      * and without them its group would seem caught up.
      */
-    static GroupStatus withLaterStreams(GroupStatus status, Catalog catalog) {
+    private static GroupStatus withLaterStreams(GroupStatus status, Catalog catalog) {
         List<StreamStatus> streams = new ArrayList<>(status.streams());
         Cursor first = streams.isEmpty() ? null : streams.get(0).cursor();
         Feed feed = first == null ? null : catalog.feed(streams.get(0).feed());

@@ -20,6 +20,7 @@ public final class GroupOptions {
     Choice choice = Choice.AUTOMATIC;
     int sessionMillis = 10_000;
     boolean manualProgress;
+    long minEpoch;
     IntConsumer onLost = stream -> {};
 
     @Nullable
@@ -81,6 +82,19 @@ public final class GroupOptions {
     public GroupOptions ownCursors(CursorStore cursors) {
         store = cursors;
         return manualProgress();
+    }
+
+    /**
+     * Makes every later grant of the group have at least this epoch. Give one more than the highest that your database has stored: a
+     * cluster that was restored knows nothing of the grants after its backup.
+     */
+    public GroupOptions minEpoch(long epoch) {
+        require(
+                epoch >= 0 && epoch <= GroupProtocol.HIGHEST_MIN_EPOCH,
+                "The minimum epoch must be from 0 to %d.",
+                GroupProtocol.HIGHEST_MIN_EPOCH);
+        minEpoch = epoch;
+        return this;
     }
 
     /** Sets how long the worker's process may be silent before its streams go to others; 10 s by default. */

@@ -29,6 +29,10 @@ public final class GroupWorker implements Source {
     private final Holdings holdings;
     private final Membership membership;
     private @Nullable Batch inHand;
+
+    /** The next batch, which waits for the coordinator's word on a recovery. */
+    private @Nullable Batch withheld;
+
     private volatile @Nullable CompletableFuture<Void> left;
     private volatile boolean finished;
 
@@ -79,7 +83,12 @@ public final class GroupWorker implements Source {
             intake.inbox.sleep();
             return null;
         }
-        Batch batch = intake.inbox.take();
+        Batch batch = withheld != null ? withheld : intake.inbox.take();
+        withheld = batch != null && options.store == null && !membership.mayDeliver(batch) ? batch : null;
+        if (withheld != null) {
+            intake.inbox.sleep();
+            return null;
+        }
         if (batch != null && holdings.onDelivered(batch)) {
             reportSoon();
         }
@@ -196,6 +205,9 @@ public final class GroupWorker implements Source {
         Subscription subscription = holding.subscription;
         if (subscription != null) {
             intake.drop(subscription);
+            if (withheld != null && withheld.stream() == holding.grant.stream()) {
+                withheld = null;
+            }
             options.onLost.accept(holding.grant.stream());
             if (options.store != null) {
                 options.store.lost(holding.grant.stream(), holding.grant.epoch());

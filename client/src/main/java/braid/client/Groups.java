@@ -102,7 +102,12 @@ public final class Groups {
 
     /** Forgets a group, and returns it as it was. */
     public CompletableFuture<GroupStatus> drop(String group) {
-        return change(group, ticket -> new DropGroup(group, false, ticket));
+        // If an answer is lost, the request is repeated, and finds that the group has gone.
+        return previewDrop(group)
+                .thenCompose(before -> change(group, ticket -> new DropGroup(group, false, ticket))
+                        .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                                ? CompletableFuture.completedFuture(before)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     public CompletableFuture<GroupStatus> previewDrop(String group) {

@@ -6,6 +6,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Stamps;
+import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}. */
+/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()} and {@link #mayDeliver}. */
 final class Membership {
     private record Commit(List<Holding> held, CompletableFuture<Void> result, long deadline) {}
 
@@ -40,9 +41,14 @@ final class Membership {
     private boolean joined;
     private boolean syncIsDue;
     private boolean leaving;
+    private boolean heardOfLoss;
     private @Nullable CompletableFuture<Void> left;
     private @Nullable BraidException ended;
     private volatile long leaseEnd = Long.MIN_VALUE;
+    private volatile int recoveries;
+
+    /** A restore makes the cluster forget its last grants, but not this worker. */
+    private long highestEpoch;
 
     Membership(Nodes nodes, GroupOptions options, Intake intake, Holdings holdings) {
         this.nodes = nodes;
@@ -59,12 +65,18 @@ final class Membership {
         return loop.nowMicros() < leaseEnd;
     }
 
+    /** A batch from after a recovery waits until the coordinator has said that the recovery does not stop the group. */
+    boolean mayDeliver(Batch batch) {
+        return batch.page().lineage().recoveries() <= recoveries;
+    }
+
     CompletableFuture<Void> join(@Nullable Located start) {
         Kind kind = options.store == null ? Kind.CHECKPOINTS : Kind.OWN_CURSORS;
+        long minEpoch = Math.max(options.minEpoch, Math.min(highestEpoch + 1, GroupProtocol.HIGHEST_MIN_EPOCH));
         Ticketing<Synced> join = new Ticketing<>(
                 () -> nodes.call(new GetGroupTicket(options.group), options.reading.via),
                 ticket -> nodes.call(
-                        new Join(options.group, intake.scan.feed().id(), kind, member, start, ticket),
+                        new Join(options.group, intake.scan.feed().id(), kind, member, start, ticket, minEpoch),
                         options.reading.via));
         long sentAt = loop.nowMicros();
         return join.send().thenAccept(synced -> {
@@ -112,7 +124,14 @@ final class Membership {
         Purpose purpose =
                 leaving ? Purpose.LEAVE : commits.isEmpty() && !leaseRunsOut ? Purpose.LISTEN : Purpose.COMMIT;
         Sync sync = new Sync(
-                options.group, member.id(), purpose, revision, holdings.streamsKnown(), holdings.reports(), logEnd);
+                options.group,
+                member.id(),
+                purpose,
+                revision,
+                holdings.streamsKnown(),
+                holdings.reports(),
+                logEnd,
+                heardOfLoss ? Integer.MAX_VALUE : recoveries);
         // The reports say nothing of a stream that is known to be gone.
         List<Commit> hopeless = commits.stream()
                 .filter(commit -> holdings.isAnyFenced(commit.held))
@@ -151,8 +170,11 @@ final class Membership {
         }
         revision = synced.revision();
         logEnd = synced.logEnd();
+        heardOfLoss = false;
         boolean hadLease = hasLease();
-        boolean news = holdings.apply(synced);
+        boolean news = holdings.apply(synced) || synced.recoveries() != recoveries;
+        recoveries = synced.recoveries();
+        synced.grants().forEach(grant -> highestEpoch = Math.max(highestEpoch, grant.epoch()));
         leaseEnd = Math.max(leaseEnd, sentAt + member.sessionMillis() * 1000L);
         if (news || !hadLease) {
             intake.inbox.nudge();
@@ -170,6 +192,12 @@ final class Membership {
                     syncSoon();
                 }
             });
+            return;
+        }
+        if (why.code() == ErrorCode.CURSOR_UNSAFE && !heardOfLoss) {
+            // Asking again shows that the refusal has reached the worker, so the group need not stop for it.
+            heardOfLoss = true;
+            syncSoon();
             return;
         }
         joined = false;

@@ -72,6 +72,7 @@ public final class PostgresCopy {
         GroupOptions options = GroupOptions.of(group, feed)
                 .startingAt(Start.earliest())
                 .ownCursors(cursors)
+                .minEpoch(cursors.highestEpoch() + 1)
                 .sessionTimeout(SESSION);
         try (GroupWorker worker = braid.join(options)) {
             // A cursor that stands still expires: with old layouts, and on a prefix feed with other keys' changes.

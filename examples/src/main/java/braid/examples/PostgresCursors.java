@@ -29,6 +29,7 @@ final class PostgresCursors implements CursorStore {
             WHERE group_name = ? AND stream = ? AND epoch < ? AND backend_xid = c.xmax
             """;
 
+    private static final String HIGHEST_EPOCH = "SELECT max(epoch) FROM braid_cursors WHERE group_name = ?";
     private static final String LOCK_TIMED_OUT = "55P03";
     private static final String ADVANCE =
             "UPDATE braid_cursors SET cursor = ? WHERE group_name = ? AND stream = ? AND epoch = ?";
@@ -39,6 +40,18 @@ final class PostgresCursors implements CursorStore {
     PostgresCursors(Connection database, String group) {
         this.database = database;
         this.group = group;
+    }
+
+    /** A cluster that was restored has forgotten its last grants, and must be told where epochs go on. */
+    long highestEpoch() throws SQLException {
+        try (PreparedStatement query = database.prepareStatement(HIGHEST_EPOCH)) {
+            query.setString(1, group);
+            try (ResultSet row = query.executeQuery()) {
+                long highest = row.next() ? row.getLong(1) : 0;
+                database.commit();
+                return highest;
+            }
+        }
     }
 
     /** The row's lock makes this wait for an earlier holder's open transaction, so the cursor is that holder's last. */

@@ -23,6 +23,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     public static final int MIN_SESSION_MILLIS = 2_000;
     public static final int MAX_SESSION_MILLIS = 3_600_000;
 
+    /** Leaves epochs room to rise for 35 years. */
+    public static final long HIGHEST_MIN_EPOCH = 8_000_000_000_000_000_000L;
+
     /** A request that the group's coordinator answers. */
     public sealed interface ToGroup {
         String group();
@@ -89,7 +92,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      */
     public record Member(long id, String name, Choice choice, int sessionMillis) {}
 
-    /** Joins a group, or with a {@code start} makes it if need be. Without one, a new group is {@code NOT_FOUND}. */
+    /**
+     * Joins a group, or with a {@code start} makes it if need be. Without one, a new group is {@code NOT_FOUND}.
+     *
+     * @param minEpoch no later grant of the group has a lower epoch
+     */
     @Tag(180)
     public record Join(
             String group,
@@ -97,7 +104,13 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             Kind kind,
             Member member,
             @Nullable Located start,
-            GroupTicket ticket) implements Request<Synced>, ToGroup {}
+            GroupTicket ticket,
+            long minEpoch)
+            implements Request<Synced>, ToGroup {
+        public Join(String group, int feed, Kind kind, Member member, @Nullable Located start, GroupTicket ticket) {
+            this(group, feed, kind, member, start, ticket, 0);
+        }
+    }
 
     public enum Purpose {
         /** Answer when there is news for the worker, or after a few seconds. */
@@ -116,11 +129,30 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param revision the highest that the worker has been told
      * @param streams how many streams the worker knows the feed to have had
      * @param known if the group has gone back since, the answer may be {@code CURSOR_UNSAFE}
+     * @param recoveries the worker was still there after so many restores and forced recoveries. A later one is news.
      */
     @Tag(181)
     public record Sync(
-            String group, long member, Purpose purpose, long revision, int streams, List<Report> reports, Known known)
-            implements Request<Synced>, ToGroup {}
+            String group,
+            long member,
+            Purpose purpose,
+            long revision,
+            int streams,
+            List<Report> reports,
+            Known known,
+            int recoveries)
+            implements Request<Synced>, ToGroup {
+        public Sync(
+                String group,
+                long member,
+                Purpose purpose,
+                long revision,
+                int streams,
+                List<Report> reports,
+                Known known) {
+            this(group, member, purpose, revision, streams, reports, known, 0);
+        }
+    }
 
     /** What a worker knows of its group's history, by which it learns that a restore or a recovery took some back. */
     public sealed interface Known {}

@@ -124,12 +124,13 @@ final class ReadRoutes {
     }
 
     private void join(Exchange exchange) {
-        Body body = new Body(exchange, "feed", "name", "from", "session");
+        Body body = new Body(exchange, "feed", "name", "from", "session", "min_epoch");
         String feed = body.text("feed");
         Start start = Starts.withoutCursor(body.optionalText("from").orElse("earliest"))
                 .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
         Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
         Optional<String> name = body.optionalText("name");
+        long minEpoch = body.optionalText("min_epoch").map(Worker::parseEpoch).orElse(0L);
         if (session.toMillis() < MIN_SESSION_MILLIS || session.toMillis() > MAX_SESSION_MILLIS) {
             throw Exchange.invalid("A session lasts from 2s to 1h.");
         }
@@ -137,7 +138,7 @@ final class ReadRoutes {
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
             long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
             Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> Worker.join(exchange, member, described, name, (int) session.toMillis());
+                    () -> Worker.join(exchange, member, described, name, (int) session.toMillis(), minEpoch);
             return join.get()
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))

@@ -75,6 +75,7 @@ final class Worker {
     private final Exchange exchange;
     private final String group;
     private final WorkerId id;
+    private final int recoveriesAtStart;
 
     /** Until then the group cannot have given the worker's streams away for its silence. */
     private long leaseEnd = Long.MIN_VALUE;
@@ -84,10 +85,16 @@ final class Worker {
         this.exchange = exchange;
         this.group = group;
         this.id = id;
+        this.recoveriesAtStart = site.context.recoveries();
     }
 
     static CompletableFuture<Map<String, String>> join(
-            Exchange exchange, long number, Described described, Optional<String> name, int sessionMillis) {
+            Exchange exchange,
+            long number,
+            Described described,
+            Optional<String> name,
+            int sessionMillis,
+            long minEpoch) {
         String group = exchange.name();
         Member member = new Member(
                 number,
@@ -95,7 +102,10 @@ final class Worker {
                 Choice.AUTOMATIC,
                 sessionMillis);
         return exchange.groups()
-                .change(group, ticket -> new Join(group, described.feed().id(), Kind.CHECKPOINTS, member, null, ticket))
+                .change(
+                        group,
+                        ticket -> new Join(
+                                group, described.feed().id(), Kind.CHECKPOINTS, member, null, ticket, minEpoch))
                 .thenApply(joined -> new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd()))
                 .thenApply(joined -> Map.of("worker", new WorkerId(number, joined).toString()));
     }
@@ -200,11 +210,21 @@ final class Worker {
     private CompletableFuture<Synced> sync(Purpose purpose, int streams, List<Report> reports) {
         BraidClient client = exchange.client();
         long sentAt = site.loop.nowMicros();
-        return client.call(new Sync(group, id.member(), purpose, 0, streams, reports, id.joined()))
+        return client.call(new Sync(group, id.member(), purpose, 0, streams, reports, id.joined(), recoveriesAtStart))
+                .exceptionallyCompose(this::refuse)
                 .thenApply(synced -> {
                     leaseEnd = Math.max(leaseEnd, sentAt + synced.sessionMillis() * 1000L);
                     return synced;
                 });
+    }
+
+    /** The sender of a request from before a recovery may have crashed since. Only by asking again does it count as told of the loss. */
+    private CompletableFuture<Synced> refuse(Throwable failure) {
+        return Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE) && site.context.recoveries() != recoveriesAtStart
+                ? Futures.refused(
+                        ErrorCode.UNAVAILABLE,
+                        "A restore or a forced recovery has overtaken this request. Send it again.")
+                : CompletableFuture.failedFuture(failure);
     }
 
     /** Gives a number of streams that covers every write acknowledged before the call, or fails if this node cannot be sure of one. */
@@ -240,11 +260,11 @@ final class Worker {
         return new Report(stream, epoch, tenure, done, null, Stamps.NONE);
     }
 
-    private static long parseEpoch(String text) {
+    static long parseEpoch(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException e) {
-            throw Exchange.invalid("Not an epoch. Send a page's \"commit\" as it is.");
+            throw Exchange.invalid("Not an epoch. Send it as a page's \"commit\" has it: a number in a string.");
         }
     }
 

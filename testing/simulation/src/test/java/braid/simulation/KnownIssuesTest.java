@@ -10,11 +10,6 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
-import braid.model.ErrorCode;
-import braid.protocol.GroupProtocol.Choice;
-import braid.protocol.GroupProtocol.Join;
-import braid.protocol.GroupProtocol.Kind;
-import braid.protocol.GroupProtocol.Member;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
@@ -23,7 +18,6 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.shard.ShardProtocol.FirstChange;
 import braid.simulation.SimCluster.Plan;
-import braid.testing.SimDisk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
@@ -36,25 +30,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
-    @ExpectedToFail
-    void aWorkersPageHidesNoRefusalThatIsSlowToCome() {
-        var page = new TwoStreamWorker(this).readBesideAnExpiry(1000, 110);
-
-        assertThat(SimHttp.errorIn(page)).as(SYMPTOM).isEqualTo(ErrorCode.CURSOR_EXPIRED);
-    }
-
-    @ExpectedToFail
-    void aWorkerThatJoinedAnewBeforeARecoveryIsToldOfItsLostPage() {
-        TwoStreamWorker worker = new TwoStreamWorker(this);
-        assertThat(SimHttp.errorIn(worker.commit(worker.readBeforeAnOutage(true))))
-                .isEqualTo(ErrorCode.FENCED);
-        String read = worker.join("1h") + "&until_now=true";
-        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
-        pass(1);
-
-        assertThat(SimHttp.errorIn(worker.call(read, ""))).as(SYMPTOM).isNotNull();
-    }
-
     @ExpectedToFail
     void aReplicaSetThatIsCutOffDuringARecoveryGivesNoNewerChanges() {
         LostRead read = new LostRead(this);
@@ -326,19 +301,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aGrantAfterARestoreHasAHigherEpochThoughTheClocksWentBack() {
-        start(3, 2, 20, 1);
-        world.await(cluster.operator.groups().checkpoints("team", "changes", Start.earliest()));
-        List<SimDisk.Image> backup = backUp();
-        pass(60);
-        long lost = epochOfANewWorker(1);
-
-        restore(backup, Duration.ofHours(-1));
-
-        assertThat(epochOfANewWorker(2)).as(SYMPTOM).isGreaterThan(lost);
-    }
-
-    @ExpectedToFail
     void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
         start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
         cluster.createTable("quiet", 20, "");
@@ -417,18 +379,6 @@ class KnownIssuesTest extends Story {
         List<Throwable> stops = new ArrayList<>();
         givenUp.forEach(node -> node.host.onFailure(stops::add));
         return stops;
-    }
-
-    private long epochOfANewWorker(long id) {
-        Member member = new Member(id, "worker", Choice.AUTOMATIC, 600_000);
-        return world.await(cluster.operator
-                        .groups()
-                        .change(
-                                "team",
-                                ticket -> new Join("team", changes.id(), Kind.CHECKPOINTS, member, null, ticket)))
-                .grants()
-                .get(0)
-                .epoch();
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {

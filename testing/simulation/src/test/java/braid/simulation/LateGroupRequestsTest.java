@@ -2,11 +2,13 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.Groups;
 import braid.client.Start;
 import braid.link.Request;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.Join;
@@ -64,6 +66,24 @@ final class LateGroupRequestsTest extends Story {
 
         repeatAll(DropGroup.class);
         assertThat(lag()).isEqualTo(CHANGES);
+    }
+
+    @Test
+    void aDropThatIsSentTwiceSucceeds() {
+        make();
+        BraidClient other = cluster.client(cluster.newHost("first-copy"));
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DropGroup drop && !drop.preview()) {
+                network.intercept(null);
+                var unused = other.call(drop);
+                wire.accept(envelope, 200_000);
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+
+        assertThat(world.await(groups.drop(GROUP)).group().name()).isEqualTo(GROUP);
+        assertRefused(ErrorCode.NOT_FOUND, () -> world.await(groups.drop(GROUP)));
     }
 
     @Test

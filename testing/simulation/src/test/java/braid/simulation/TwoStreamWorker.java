@@ -84,7 +84,10 @@ final class TwoStreamWorker {
     }
 
     void put(int shard, String value) {
-        story.world.await(story.cluster.operator.writer().put("orders", story.keyIn(shard), value));
+        story.world.await(story.cluster
+                .client(story.cluster.newHost("writer"))
+                .writer()
+                .put("orders", story.keyIn(shard), value));
     }
 
     /** Returns the new worker's request for a page. */

@@ -1,0 +1,197 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.testing.SimHost;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers drop out of a group of shard 0 without a last commit, and shard 1 is recovered by force. */
+final class AbandonedWorkTest extends Story {
+    private final TwoStreamWorker http = new TwoStreamWorker(this);
+    private final List<String> processed = new ArrayList<>();
+    private SimHost machine;
+
+    @Test
+    void anHttpWorkerThatJoinedAnewBeforeTheRecoveryIsToldOfItsLostPageUntilASeek() {
+        assertThat(SimHttp.errorIn(http.commit(http.readBeforeAnOutage(true)))).isEqualTo(ErrorCode.FENCED);
+        String read = http.join("1h") + "&until_now=true";
+        http.recover();
+
+        assertThat(SimHttp.errorIn(http.call(read, ""))).isEqualTo(ErrorCode.FENCED);
+        leaderOf(0).restart();
+        pass(5);
+        JsonNode refusal = http.call("POST /v1/groups/" + http.group + "/workers", "{\"feed\": \"changes\"}");
+        assertThat(SimHttp.errorIn(refusal)).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(world.await(cluster.operator.call(new Diagnose())).findings())
+                .map(Finding::ailment)
+                .contains(Ailment.GROUP_UNSAFE);
+
+        String advised = refusal.at("/error/message").asText().replaceAll(".*--to (\\S+)'.*", "$1");
+        world.await(cluster.operator.groups().seek(http.group, Start.after(Cursor.parse(advised))));
+        assertThat(http.call(http.join("1h") + "&until_now=true", "").required("changes"))
+                .map(change -> change.required("value").asText())
+                .containsExactly("kept");
+    }
+
+    /** The session ends before the recovery, or after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20})
+    void theSuccessorOfACrashedWorkerIsTold(int sessionSeconds) {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(options(sessionSeconds));
+        SimNode survivor = processWhatWillBeLost(worker);
+        machine.crash();
+        http.loseAllBut(survivor);
+        GroupWorker successor = join(options(2));
+
+        assertToldBeforeANewerChange(successor);
+    }
+
+    @Test
+    void soIsOneThatTookItsStreamsAtOnce() {
+        start(6, 2, 20, 2);
+        SimNode survivor = processWhatWillBeLost(join(options(3_600)));
+        machine.crash();
+        http.loseAllBut(survivor);
+
+        assertToldBeforeANewerChange(join(options(2).share(0, 1)));
+    }
+
+    @Test
+    void soIsTheSuccessorOfOneThatClosedWithABatchInHand() {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(options(2));
+        http.loseAllBut(processWhatWillBeLost(worker));
+        world.await(worker.leave());
+
+        assertToldBeforeANewerChange(join(options(2)));
+    }
+
+    @Test
+    void aCrashBeforeTheLostChangesWereWrittenStopsNobody() {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(options(2));
+        http.put(1, "kept");
+        process(worker, "kept");
+        machine.crash();
+        pass(5);
+        http.loseAllBut(http.writeWhatWillBeLost());
+        http.recover();
+
+        assertTheGroupGoesOn();
+    }
+
+    @Test
+    void norDoesOneThatLeftDuringTheOutageWithAllDone() {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(GroupOptions.of(http.group, "changes").startingAt(Start.earliest()));
+        http.put(1, "kept");
+        process(worker, "kept");
+        pass(1);
+        http.loseAllBut(followerOf(1));
+        world.await(worker.leave());
+        http.recover();
+
+        assertTheGroupGoesOn();
+    }
+
+    @Test
+    void norDoesTheCrashOfAnIdleWorkerThatHadOutlivedTheRecovery() {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(options(2));
+        worker.onReady(() -> poll(worker));
+        pass(1);
+        http.loseAllBut(followerOf(1));
+        http.recover();
+        pass(10);
+        machine.crash();
+        leaderOf(0).restart();
+        pass(10);
+
+        assertTheGroupGoesOn();
+    }
+
+    @Test
+    void norDoesAnHttpWorkerThatWasToldItselfAndJoinedAnew() {
+        start(6, 2, 20, 2);
+        String group = LostGroupsTest.groupIn(1, "team");
+        String join = "POST /v1/groups/" + group + "/workers";
+        String body = "{\"feed\": \"changes\", \"session\": \"40s\"}";
+        String read = "GET /v1/feeds/changes/changes?until_now=true&group=" + group + "&worker=";
+        String first = http.call(join, body).required("worker").asText();
+        pass(1);
+        http.loseAllBut(followerOf(1));
+        http.recover();
+
+        CompletableFuture<JsonNode> refusal = new CompletableFuture<>();
+        new SimHttp(cluster, "worker").call(read + first, "", refusal::complete);
+        assertThat(SimHttp.errorIn(world.await(refusal))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        pass(45);
+        String second = http.call(join, body).required("worker").asText();
+        assertThat(http.call(read + second, "").required("finished").asBoolean())
+                .isTrue();
+    }
+
+    private void assertToldBeforeANewerChange(GroupWorker successor) {
+        poll(successor);
+        http.recover();
+        http.put(1, "newer");
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(successor, "newer"));
+        assertThat(processed).doesNotContain("newer");
+    }
+
+    private void assertTheGroupGoesOn() {
+        http.put(1, "newer");
+        process(join(options(2)), "newer");
+        assertThat(processed).doesNotContain("lost");
+    }
+
+    private SimNode processWhatWillBeLost(GroupWorker worker) {
+        SimNode survivor = http.writeWhatWillBeLost();
+        process(worker, "lost");
+        return survivor;
+    }
+
+    /** Such a worker never says that a change is done. */
+    private GroupOptions options(int sessionSeconds) {
+        return GroupOptions.of(http.group, "changes")
+                .startingAt(Start.earliest())
+                .manualProgress()
+                .sessionTimeout(Duration.ofSeconds(sessionSeconds));
+    }
+
+    private GroupWorker join(GroupOptions options) {
+        machine = cluster.newHost("worker");
+        return world.await(cluster.client(machine).joinAsync(options));
+    }
+
+    private void process(GroupWorker worker, String value) {
+        await(() -> {
+            poll(worker);
+            return processed.contains(value);
+        });
+    }
+
+    private void poll(GroupWorker worker) {
+        for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+            batch.forEach(change -> processed.add(change.valueText()));
+        }
+    }
+}
