@@ -1,9 +1,12 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
+import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
@@ -296,7 +299,18 @@ final class Proposer {
         if (write.pass != null) {
             leading.gate.leave(write.pass, write.fresh && ack.failure() == null);
         }
-        leading.answer(write.sender, ack);
+        leading.answer(
+                write.sender, write.batch.sparse() && ack.failure() == null ? withOffsets(ack, write.batch) : ack);
+    }
+
+    /** A frontend cannot work these out, since its node may not have heard of the shard's last recovery. */
+    private Ack withOffsets(Ack ack, Batch batch) {
+        Catalog catalog = leading.context.catalog();
+        Feed feed = catalog.tables().get(tableOf(batch));
+        return feed != null && feed.tables().get(0).pinned()
+                ? ack.withOffsetBase(
+                        OffsetBases.of(catalog, feed, List.of(shard.id())).at(ack.stamp(), shard.id()))
+                : ack;
     }
 
     /** A batch of several tables counts as its first change's, which on average is right and costs no walk. */

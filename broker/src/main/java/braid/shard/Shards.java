@@ -207,9 +207,7 @@ public final class Shards {
         for (Batch batch : batches) {
             try {
                 Shard shard = led(batch.shard());
-                requireDiskSpace(shard, batch);
-                shard.requireRoom();
-                leading.dateCheck.requireDated(shard);
+                requireRoom(shard, batch.changes().length());
                 Admission.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {
@@ -230,6 +228,13 @@ public final class Shards {
                         500);
     }
 
+    /** Throws if a shard that this node leads should not take so many bytes of changes just now. */
+    void requireRoom(Shard shard, int bytes) {
+        requireDiskSpace(shard, bytes);
+        shard.requireRoom();
+        leading.dateCheck.requireDated(shard);
+    }
+
     void tell(Consumer<Observer> event) {
         observers.forEach(event);
     }
@@ -239,7 +244,7 @@ public final class Shards {
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
-    private void requireDiskSpace(Shard shard, Batch batch) {
+    private void requireDiskSpace(Shard shard, int bytes) {
         BraidException full = lackOfRoom(shard);
         if (full != null) {
             throw full;
@@ -247,7 +252,7 @@ public final class Shards {
         if (replicas.isDiskFull()) {
             throw leading.notLeader(shard.id());
         }
-        if (!diskSpace.admit(batch.changes().length())) {
+        if (!diskSpace.admit(bytes)) {
             throw new BraidException(ErrorCode.OVERLOADED, "The disk of node " + context.self() + " is nearly full.");
         }
     }

@@ -81,6 +81,18 @@ public final class Admin {
                 .thenApply(Created::feed);
     }
 
+    /**
+     * Creates a table that is partitioned by its producers, as a Kafka topic is: each record stays in the partition to
+     * which it was sent. A put or a delete names no partition, and is refused. Returns the feed of the same name, which has
+     * a stream for each partition.
+     *
+     * @param partitions up to 4,096, or {@link #DEFAULT_STREAMS}
+     */
+    public CompletableFuture<Feed> createPinnedTable(String name, int partitions) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true))
+                .thenApply(Created::feed);
+    }
+
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
         return createFeed(name, tables, List.of(), streams);
     }

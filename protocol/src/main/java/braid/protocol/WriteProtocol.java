@@ -278,6 +278,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param time the leader's, if the batch got as far as that
      * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
      * @param epoch of the stamp; see {@link LogPoint}
+     * @param offsetBase for a frontend's batch of a pinned table, what is added to a position to give a Kafka offset
      */
     public record Ack(
             int shard,
@@ -288,7 +289,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Nullable Failure failure,
             @Nullable LeaderTime time,
             long leadMillis,
-            int epoch) {
+            int epoch,
+            long offsetBase) {
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -301,6 +303,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
+                out.writeSigned(ack.offsetBase);
             }
 
             @Override
@@ -314,21 +317,32 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         Records.readNullable(in, Failure.class),
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
-                        (int) in.readSigned());
+                        (int) in.readSigned(),
+                        in.readSigned());
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null, 0, 0);
+            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch);
+            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase);
         }
 
         /** Adds the leader's time, and the point in its log that the writer is to keep. */
         public Ack at(LeaderTime now, LogPoint point) {
-            return new Ack(shard, session, number, point.stamp(), sequences, failure, now, leadMillis, point.epoch());
+            return new Ack(
+                    shard,
+                    session,
+                    number,
+                    point.stamp(),
+                    sequences,
+                    failure,
+                    now,
+                    leadMillis,
+                    point.epoch(),
+                    offsetBase);
         }
 
         public LogPoint point() {
@@ -338,7 +352,16 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch);
+                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase);
+        }
+
+        public Ack withOffsetBase(long base) {
+            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base);
+        }
+
+        /** Returns the Kafka offset of one of the batch's changes, if its table is pinned. */
+        public long offsetOf(int change) {
+            return offsetBase + sequences[change] - 1;
         }
 
         /** Returns when the batch was saved. */
