@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -28,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */
-    record Claim(Feed feed, int stream, Numbering numbering, long end, int firstEra) {
+    record Claim(Feed feed, int stream, Numbering numbering, long end) {
         Claim(Feed feed, int stream, Offset end) {
-            this(feed, stream, Numbering.of(end), end.changes(), end.firstEra());
+            this(feed, stream, Numbering.of(end), end.changes());
         }
     }
 
@@ -84,7 +83,7 @@ final class Claims {
     /** Returns whether an offset that has passed {@link #toCommit} shows that it is of a dropped feed. */
     boolean isOfADroppedFeed(TopicPartition name, long offset) {
         Claim known = committed.get(name);
-        return known != null && offset > 0 && offset / ERA_OFFSETS < known.firstEra;
+        return known != null && offset > 0 && offset < known.numbering.first();
     }
 
     /** Returns the offset to store, or refuses one that does not exist. */

@@ -3,8 +3,10 @@ package braid.audit.check;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Stream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -14,8 +16,10 @@ final class CursorCheck {
     /** Earlier releases gave 48 characters. */
     private static final Pattern CURSOR = Pattern.compile("[A-Za-z0-9_-]{48}|[A-Za-z0-9_-]{64}");
 
-    /** After a loss, offsets go on higher by a multiple of this, which is more than any stream of a run holds. */
-    private static final long OFFSET_JUMP = 10_000_000L;
+    /** Each forced recovery or restore makes offsets jump by at least this much, which is more than any stream of a run holds. */
+    private static final long LEAST_JUMP = 10_000_000_000_000L;
+
+    private static final long LARGEST_IN_JAVASCRIPT = 1L << 53;
 
     private record Offset(Stream stream, long offset) {}
 
@@ -24,6 +28,12 @@ final class CursorCheck {
     private final Map<Stream, SortedMap<String, Place>> cursors = new HashMap<>();
     private final Map<Offset, Place> offsets = new HashMap<>();
     private final Map<Offset, Got> records = new HashMap<>();
+
+    /** For each stream, the amounts by which its offsets have exceeded its places. */
+    private final Map<Stream, Set<Long>> jumps = new HashMap<>();
+
+    /** That of the changes which were saved once the loss was over. */
+    private final Map<Stream, Long> lastJumps = new HashMap<>();
 
     CursorCheck(History history, Verdict verdict) {
         this.history = history;
@@ -58,9 +68,22 @@ final class CursorCheck {
                 first.content().equals(got.content()),
                 () -> "one offset names " + first + " and " + got);
         if (place.isSafe()) {
-            long count = history.givenUp.happened() ? got.offset() % OFFSET_JUMP : got.offset();
-            verdict.expect(Promise.OFFSETS, count + 1 == place.next(), () -> got + " is just before " + place);
+            long jump = got.offset() + 1 - place.next();
+            verdict.expect(
+                    Promise.OFFSETS,
+                    history.givenUp.happened() ? isJumpOfTheLoss(got, jump) : jump == 0,
+                    () -> got + " is just before " + place);
         }
+    }
+
+    private boolean isJumpOfTheLoss(Got got, long jump) {
+        Set<Long> known = jumps.computeIfAbsent(got.stream(), unused -> new HashSet<>(Set.of(0L)));
+        known.add(jump);
+        boolean isAfterTheLoss = history.sentAt(got.content().id()) > history.givenUp.over();
+        return jump >= 0
+                && got.offset() < LARGEST_IN_JAVASCRIPT
+                && known.stream().allMatch(other -> other == jump || Math.abs(other - jump) >= LEAST_JUMP)
+                && (!isAfterTheLoss || lastJumps.computeIfAbsent(got.stream(), unused -> jump) == jump);
     }
 
     /** Cursors of two formats need not sort together. */

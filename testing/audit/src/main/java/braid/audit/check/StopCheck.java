@@ -15,6 +15,9 @@ record StopCheck(History history, Verdict verdict) {
     /** A group that resumes does so from its checkpoints, which may be this far behind what it has got. */
     private static final long CHECKPOINT_MILLIS = 5_000;
 
+    /** A reader has made its group this soon. */
+    private static final long MAKING_MILLIS = 10_000;
+
     /** Takes the reader's place in each of its streams. */
     void check(Stopped stopped, Map<Stream, Place> places) {
         Opened opened = history.opened(stopped.reader());
@@ -46,9 +49,10 @@ record StopCheck(History history, Verdict verdict) {
                 && stopped.at() >= history.givenUp.until();
     }
 
-    /** A group is made before it gets its first change. */
+    /** Only a group that was made in the lost span can be gone. It is made before it gets its first change. */
     private boolean mayHaveLostItsGroup(Opened opened, Stopped stopped) {
         return isGroupAcrossTheLoss(opened, stopped)
+                && opened.askedAt() + MAKING_MILLIS >= history.givenUp.from()
                 && history.all(Got.class).stream()
                         .noneMatch(got -> got.reader().equals(opened.reader()) && got.at() < history.givenUp.from());
     }

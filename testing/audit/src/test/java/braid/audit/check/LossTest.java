@@ -273,6 +273,13 @@ final class LossTest {
     }
 
     @Test
+    void aKafkaGroupGoesOnFromALostChangeWithNoError() {
+        record.open(0, "group", Role.GROUP, "");
+        record.deliver("group", TOPIC, FIRST, SECOND, SPARED, LOST, SECOND, SPARED, NEW);
+        assertBreaks(Promise.LOSS_IS_TOLD);
+    }
+
+    @Test
     void aGroupIsToldOfTheLossAtAJoinThoughItHasReadNothingLost() {
         record.open(0, "group", Role.GROUP, "");
         record.deliver("group", TOPIC, FIRST);
@@ -300,6 +307,22 @@ final class LossTest {
         record.open(0, "group", Role.GROUP, "");
         record.stop(25_000, "group", WHOLE, UNSAFE);
         assertBreaks();
+    }
+
+    @Test
+    void aGroupFromLongBeforeTheSpanIsGoneBecauseItHadGotNothing() {
+        record.open(-1, "group", Role.GROUP, "");
+        record.stop(25_000, "group", WHOLE, UNSAFE);
+        assertBreaks(Promise.OLDER_CURSORS);
+    }
+
+    @Test
+    void anOffsetIsALittleOffItsJump() {
+        record.open(AFTERWARDS, "sound", Role.RESUMED, SPARED.nextOffset());
+        record.deliver("sound", TOPIC, NEW);
+        record.open(AFTERWARDS, "again", Role.RESUMED, SPARED.nextOffset());
+        record.deliver("again", TOPIC, new Change(NEW.id(), NEW.sequence(), NEW.time(), NEW.offset() + 10_000_000));
+        assertBreaks(Promise.OFFSETS);
     }
 
     @Test
