@@ -74,7 +74,7 @@ final class AnswerCheck {
             // Its sequence number may differ, if a deposed leader had it too and that log was kept.
             verdict.expect(
                     Promise.STAYS_LOST,
-                    givenUp.savedAt(whole.timeAt(index)) <= givenUp.until() || history.mayBeSavedAgain(write),
+                    givenUp.savedAt(whole.timeAt(index)) <= givenUp.until(),
                     () -> write + " was " + answer + ", but is saved after the loss: " + whole.changes.get(index));
         } else if (verdict.expect(Promise.SAVED_ONCE, index >= 0, () -> "lost: " + write + ", " + answer)
                 && answer.sequence() != Event.UNKNOWN) {

@@ -145,14 +145,6 @@ final class History {
                 .count();
     }
 
-    /** A backup may hold a Kafka write that was still under way. Its saving is then done again, but in its order. */
-    boolean mayBeSavedAgain(Sent write) {
-        return givenUp.restore()
-                && write.writer().contains(Event.KAFKA)
-                && write.at() < givenUp.from()
-                && givenUp.covers(acknowledgedAt(write.content().id()));
-    }
-
     boolean wasHealthy(long from, long to) {
         Map.Entry<Long, Long> spell = healthySpells.floorEntry(from);
         return spell != null && spell.getValue() >= to;

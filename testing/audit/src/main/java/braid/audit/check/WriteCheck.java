@@ -88,10 +88,7 @@ final class WriteCheck {
         for (Got got : whole.changes) {
             Sent write = history.sent.get(got.content().id());
             Acknowledged answer = history.acknowledged.get(got.content().id());
-            if (write == null
-                    || answer == null
-                    || settings.floorKey(answer.at()) == null
-                    || history.mayBeSavedAgain(write)) {
+            if (write == null || answer == null || settings.floorKey(answer.at()) == null) {
                 continue;
             }
             Clocks clocks = settings.floorEntry(answer.at()).getValue();
