@@ -56,9 +56,7 @@ final class PageChecks {
     /** Answers the questions of other nodes' coordinators. */
     void serve(Shards shards) {
         shards.serve(
-                ReadTrimmed.class,
-                (shard, read) ->
-                        completedFuture(new Stamped(shard.logs().history().trimmedThrough())));
+                ReadTrimmed.class, (shard, read) -> completedFuture(new Stamped(ExpiryCheck.trimmedThrough(shard))));
         shards.serve(
                 FindExpired.class,
                 (shard, find) -> Futures.all(IntStream.range(0, find.unread().size())

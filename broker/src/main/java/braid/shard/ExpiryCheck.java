@@ -9,6 +9,11 @@ import java.util.concurrent.CompletableFuture;
 public final class ExpiryCheck {
     private ExpiryCheck() {}
 
+    /** Returns a stamp above which the shard has kept every change. */
+    public static long trimmedThrough(Shard shard) {
+        return shard.logs().history().trimmedThrough();
+    }
+
     /** Fails with {@code CURSOR_EXPIRED} exactly if a {@link MergerSubscription} from this position would. */
     public static CompletableFuture<?> requireKept(
             Shard shard, PartitionSet partitions, Position position, long earliestAt, Stretch stretch, int recoveries) {
