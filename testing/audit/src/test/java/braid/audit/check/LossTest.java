@@ -105,7 +105,7 @@ final class LossTest {
     }
 
     @Test
-    void aKafkaWriteThatABackupHeldMayBeSavedAgainButOnlyInItsOrder() {
+    void aRestoreSavesAKafkaWriteAgainThatItsBackupHeld() {
         Change held = new Change(9, 4, 22_000, JUMP + 3);
         record.events.add(new Sent(9_000, "kafka", held.content(), 0));
         record.events.add(new Acknowledged(15_000, held.id(), UNKNOWN, UNKNOWN));
@@ -116,12 +116,12 @@ final class LossTest {
         List<Event> sound = List.copyOf(record.events);
 
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, held, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));
-        record.assertBreaks();
+        record.assertBreaks(Promise.STAYS_LOST, Promise.TIMES);
 
         record.events.clear();
         record.events.addAll(sound);
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, NEW, new Change(held.id(), 5, 41_000, JUMP + 4));
-        record.assertBreaks(Promise.KEY_ORDER);
+        record.assertBreaks(Promise.STAYS_LOST, Promise.KEY_ORDER, Promise.TIMES);
     }
 
     @Test
