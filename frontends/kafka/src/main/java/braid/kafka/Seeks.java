@@ -65,11 +65,10 @@ final class Seeks {
             Call<?> call, Feed feed, int stream, long which) {
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, 0)
-                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() > 0
-                        ? MirrorProgress.requireNoneIn(call.broker(), feed.name())
-                                .thenApply(none -> edge)
-                        : completedFuture(edge))
                 .thenCompose(edge -> {
+                    if (which == EARLIEST_TIMESTAMP && edge.changes() > 0) {
+                        MirrorProgress.requireNoneIn(feed.name());
+                    }
                     if (edge.stranded() > 0) {
                         call.complain("cannot read %s-%d from its beginning: %s"
                                 .formatted(feed.name(), stream, edge.whyStranded()));
