@@ -144,7 +144,7 @@ public final class Proxy {
 
     private void accept(Link sender, int sentAt, List<Batch> batches) {
         for (Batch batch : batches) {
-            if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
+            if (batch.shard() < 0 || batch.changes().length() > Limits.PINNED_BATCH_BYTES) {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
             }
             if (Batch.isPermanent(batch.session())) {

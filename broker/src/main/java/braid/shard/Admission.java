@@ -25,8 +25,8 @@ final class Admission {
 
     /** Throws unless the batch is within the limits. It reads none of the changes. */
     static void requireSize(Batch batch) {
-        if (batch.changes().length() > Limits.BATCH_BYTES) {
-            throw new BraidException(ErrorCode.TOO_LARGE, "A batch may have " + Limits.BATCH_BYTES + " bytes.");
+        if (batch.changes().length() > Limits.PINNED_BATCH_BYTES) {
+            throw tooLarge();
         }
         if (batch.changes().length() == 0 || batch.number() < 1) {
             throw invalid("A batch needs a change, and a number from 1.");
@@ -45,6 +45,9 @@ final class Admission {
                 if (feed == null || table == null || table.id() != PartitionIds.table(id)) {
                     feed = feedOf(id, batch);
                     table = feed.tables().get(0);
+                    if (!table.pinned() && batch.changes().length() > Limits.BATCH_BYTES) {
+                        throw tooLarge();
+                    }
                 }
                 tableSum += feed.identity();
                 change.read(in);
@@ -71,6 +74,13 @@ final class Admission {
             throw batch.unknownTable(PartitionIds.table(partitionId));
         }
         return feed;
+    }
+
+    private static BraidException tooLarge() {
+        return new BraidException(
+                ErrorCode.TOO_LARGE,
+                "A batch may have %d bytes, or for a pinned table %d."
+                        .formatted(Limits.BATCH_BYTES, Limits.PINNED_BATCH_BYTES));
     }
 
     private static BraidException invalid(String why) {

@@ -17,6 +17,7 @@ import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +50,20 @@ final class Splitter {
     /** Returns a batch's shards. Throws unless each will take its part, for a committed round can only be finished. */
     static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
         Table table = tableOf(batch, catalog);
-        ChangeFormat change = new ChangeFormat();
         BitSet shards = new BitSet();
+        check(batch, table, partition -> shards.set(table.shardOf(partition)));
+        return shards;
+    }
+
+    /** Throws unless a batch is well formed, and hands over each change's partition. */
+    static void check(ProducerBatch batch, Table table, IntConsumer partitions) {
+        ChangeFormat change = new ChangeFormat();
         int count = 0;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
                 change.read(in);
                 change.validate();
-                shards.set(table.shardOf(table.partitionOf(change)));
+                partitions.accept(table.partitionOf(change));
             }
         } catch (MalformedException e) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
@@ -66,7 +73,6 @@ final class Splitter {
                     ErrorCode.INVALID_ARGUMENT,
                     "A batch needs a producer, a sequence number and its count of changes.");
         }
-        return shards;
     }
 
     /** Throws if a batch's table has been lost since its shards were found. */
@@ -125,11 +131,16 @@ final class Splitter {
     }
 
     private static Table tableOf(ProducerBatch batch, Catalog catalog) {
+        return feedOf(batch, catalog).tables().get(0);
+    }
+
+    /** Returns the own feed of a batch's table. */
+    static Feed feedOf(ProducerBatch batch, Catalog catalog) {
         Feed feed = catalog.tables().get(batch.table());
         if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");
         }
-        return feed.tables().get(0);
+        return feed;
     }
 }

@@ -43,10 +43,11 @@ public final class TopicProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Hands batches to the intake in a shard. */
+    /** Hands batches to an intake in a shard: that of its section, or that of its own partitions of pinned tables. */
     @Tag(226)
     public record Submit(
             int shard,
+            boolean pinned,
             List<ProducerBatch> batches,
             @Nullable LeaderTime deadline) implements ToShard<Produced> {}
 

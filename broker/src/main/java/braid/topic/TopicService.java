@@ -20,6 +20,7 @@ import braid.protocol.KafkaProtocol.Producer;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.proxy.Proxy;
+import braid.shard.MarkedWrites;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.FindTimestamp;
@@ -32,12 +33,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers {@link KafkaProtocol}, and runs the {@link Intake} of each shard that this node leads and that has one. */
+/** Answers {@link KafkaProtocol}, and runs the {@link Intake} and the {@link PinnedIntake} of each shard that this node leads and that needs them. */
 public final class TopicService implements Shards.Observer {
     private final NodeContext context;
     private final Proxy proxy;
     private final NewProducers newProducers;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
+    private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
     private TopicService(NodeContext context, Proxy proxy) {
         this.context = context;
@@ -49,7 +51,10 @@ public final class TopicService implements Shards.Observer {
         TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
         shards.serve(
-                Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
+                Submit.class,
+                (shard, submit) -> submit.pinned()
+                        ? topics.pinnedIntakeOf(shards, shard).submit(submit.batches(), submit.deadline())
+                        : topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
                 ReadBacklog.class,
                 (shard, read) -> CompletableFuture.completedFuture(
@@ -81,6 +86,10 @@ public final class TopicService implements Shards.Observer {
         if (earlier != null) {
             earlier.close();
         }
+        PinnedIntake earlierPinned = pinnedIntakes.remove(shard.id());
+        if (earlierPinned != null) {
+            earlierPinned.close();
+        }
         if (leading) {
             ColdStart.catchUp(context, shard);
         }
@@ -96,6 +105,17 @@ public final class TopicService implements Shards.Observer {
 
     private Intake intakeOf(Shard shard) {
         return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, newProducers, proxy::submit));
+    }
+
+    private PinnedIntake pinnedIntakeOf(Shards shards, Shard shard) {
+        return pinnedIntakes.computeIfAbsent(
+                shard.id(),
+                id -> new PinnedIntake(
+                        context.loop(),
+                        context.catalog(),
+                        shard,
+                        new MarkedWrites(shards, shard),
+                        () -> new Producers(context, shard, PinnedIntake.PREFIX, newProducers)));
     }
 
     private void onAnswer(Ack ack) {
@@ -114,10 +134,10 @@ public final class TopicService implements Shards.Observer {
         if (shards == 0) {
             throw BrokerSearch.notFormed();
         }
-        long shard = (long) request.section() * KafkaProtocol.sectionSize(shards);
+        long shard = (long) request.intake() * (request.pinned() ? 1 : KafkaProtocol.sectionSize(shards));
         if (shard < 0 || shard >= shards) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no section " + request.section() + ".");
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no intake " + request.intake() + ".");
         }
-        return context.leaders().call(new Submit((int) shard, request.batches(), request.deadline()));
+        return context.leaders().call(new Submit((int) shard, request.pinned(), request.batches(), request.deadline()));
     }
 }

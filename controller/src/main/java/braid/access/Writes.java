@@ -80,7 +80,7 @@ final class Writes {
         if (passed.isEmpty()) {
             return CompletableFuture.completedFuture(new Produced(verdicts, null));
         }
-        return save.apply(new Produce(produce.section(), passed, produce.deadline()))
+        return save.apply(new Produce(produce.intake(), produce.pinned(), passed, produce.deadline()))
                 .thenApply(reply -> {
                     Produced produced = (Produced) reply;
                     if (produced.wasLate()) {

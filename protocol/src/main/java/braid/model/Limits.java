@@ -10,6 +10,9 @@ public final class Limits {
     /** One writer's batch for one shard; room for the largest change. */
     public static final int BATCH_BYTES = VALUE_BYTES + (128 << 10);
 
+    /** The same for a pinned table, in which a Kafka producer's batch is never divided: 8 MiB, and its partition's ids. */
+    public static final int PINNED_BATCH_BYTES = 9 << 20;
+
     public static final int FRAME_BYTES = 16 << 20;
     public static final int PARTITIONS = 1 << 23;
     public static final int STREAMS = 4096;

@@ -164,19 +164,24 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(216)
     public record Producer(long id) implements Message {}
 
-    /** Saves batches through the intake of a section. Safe to repeat. See {@link Deadlines}. */
+    /**
+     * Saves batches through an intake. Safe to repeat. See {@link Deadlines}.
+     *
+     * @param intake the number of a section, or for batches of pinned tables that of their shard
+     */
     @Tag(217)
     public record Produce(
-            int section,
+            int intake,
+            boolean pinned,
             List<ProducerBatch> batches,
             @Nullable LeaderTime deadline) implements Request<Produced> {
         public Produce(int section, List<ProducerBatch> batches) {
-            this(section, batches, null);
+            this(section, false, batches, null);
         }
     }
 
     /**
-     * What an idempotent producer sent for one partition of a table's topic. Its keys may belong to any shard.
+     * What an idempotent producer sent for one partition of a table's topic. In a hashed table its keys may belong to any shard.
      *
      * @param sequence the producer's number for the first change
      * @param changes {@code count} changes in {@link braid.model.ChangeFormat}
@@ -227,6 +232,14 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     /**
      * With no refusal or {@code ALREADY_EXISTS}, every change of the batch is saved. After {@code WRITER_FORGOTTEN} any
      * part of it may be, and the producer must go on with a higher epoch.
+     *
+     * @param offset the Kafka offset of the batch's first change, if it is saved in a pinned table
      */
-    public record Outcome(@Nullable Failure refusal) {}
+    public record Outcome(@Nullable Failure refusal, long offset) {
+        public static final long NO_OFFSET = -1;
+
+        public Outcome(@Nullable Failure refusal) {
+            this(refusal, NO_OFFSET);
+        }
+    }
 }

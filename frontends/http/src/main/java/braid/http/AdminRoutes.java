@@ -62,11 +62,11 @@ final class AdminRoutes {
 
     private static void createTable(Exchange exchange) throws IOException {
         Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
-        String delimiter =
-                TableView.delimiterOf(body.optionalText("partition_by").orElse(TableView.BY_KEY));
-        CompletableFuture<Feed> table =
-                admin(exchange).createTable(body.text("name"), body.number("partitions"), delimiter, streams(body));
-        exchange.reply(CREATED, table.thenApply(TableView::of));
+        String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
+        exchange.reply(
+                CREATED,
+                TableView.create(
+                        admin(exchange), body.text("name"), body.number("partitions"), partitionBy, streams(body)));
     }
 
     private static void showTable(Exchange exchange) {

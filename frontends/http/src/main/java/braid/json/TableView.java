@@ -1,9 +1,11 @@
 package braid.json;
 
+import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import java.util.concurrent.CompletableFuture;
 
 /** A table, and the number of streams of its own feed. */
 public record TableView(String name, int partitions, String partitionBy, int streams) {
@@ -13,14 +15,32 @@ public record TableView(String name, int partitions, String partitionBy, int str
     /** Followed by the delimiter that ends the prefix. */
     public static final String BY_PREFIX = "prefix:";
 
+    /** Each change stays in the partition that its producer names. */
+    public static final String BY_PRODUCER = "producer";
+
+    /** Creates a table that is partitioned as a value of {@link #partitionBy} says. */
+    public static CompletableFuture<TableView> create(
+            Admin admin, String name, int partitions, String partitionBy, int streams) {
+        if (!partitionBy.equals(BY_PRODUCER)) {
+            return admin.createTable(name, partitions, delimiterOf(partitionBy), streams)
+                    .thenApply(TableView::of);
+        }
+        if (streams != Admin.DEFAULT_STREAMS && streams != partitions) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A table that is partitioned by its producers begins with a stream for each partition. Leave out the number of streams.");
+        }
+        return admin.createPinnedTable(name, partitions).thenApply(TableView::of);
+    }
+
     public static TableView of(Feed own) {
         Table table = own.tables().get(0);
         String by = table.delimiter().isEmpty() ? BY_KEY : BY_PREFIX + table.delimiter();
-        return new TableView(table.name(), table.partitions(), by, own.streams());
+        return new TableView(table.name(), table.partitions(), table.pinned() ? BY_PRODUCER : by, own.streams());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */
-    public static String delimiterOf(String partitionBy) {
+    private static String delimiterOf(String partitionBy) {
         if (partitionBy.equals(BY_KEY)) {
             return "";
         }
@@ -29,7 +49,7 @@ public record TableView(String name, int partitions, String partitionBy, int str
         }
         throw new BraidException(
                 ErrorCode.INVALID_ARGUMENT,
-                "A table is partitioned by 'key', or by 'prefix:' and a delimiter as in 'prefix:/', not by '%s'."
+                "A table is partitioned by 'key', by 'producer', or by 'prefix:' and a delimiter as in 'prefix:/', not by '%s'."
                         .formatted(partitionBy));
     }
 }

@@ -48,12 +48,20 @@ final class Decoder {
     /** Decodes what a producer sent for a partition of a table's topic. */
     Decoded decode(@Nullable BaseRecords records, Feed table, int partition) {
         Table own = table.tables().get(0);
+        if (own.pinned()) {
+            return decode(records, partition, true);
+        }
         Layout first = table.layouts().get(0);
         int withoutKey = own.partitionWithoutKey(first, partition);
         return decode(records, first.streamOf(own.slotOf(withoutKey)) == partition ? withoutKey : NO_PARTITION);
     }
 
     Decoded decode(@Nullable BaseRecords records, int partitionWithoutKey) {
+        return decode(records, partitionWithoutKey, false);
+    }
+
+    /** The partition is for the records without a key, or if {@code pinned} for all. */
+    private Decoded decode(@Nullable BaseRecords records, int partition, boolean pinned) {
         if (!(records instanceof MemoryRecords memory)) {
             throw notOneBatch();
         }
@@ -64,7 +72,7 @@ final class Decoder {
             int count = 0;
             for (ByteReader in = body.reader(); in.hasRemaining(); count++) {
                 try {
-                    add(present(field(in)).reader(), batch.baseTimestamp(), partitionWithoutKey, changes);
+                    add(present(field(in)).reader(), batch.baseTimestamp(), partition, pinned, changes);
                 } catch (BraidException refusal) {
                     // The Java client would split a batch of several, without end if the others are small.
                     throw count == 0 && !in.hasRemaining() ? refusal : invalid(refusal.getMessage());
@@ -134,7 +142,7 @@ final class Decoder {
         return new Bytes(buffer.array(), start + RECORD_BATCH_OVERHEAD, buffer.remaining() - RECORD_BATCH_OVERHEAD);
     }
 
-    private void add(ByteReader record, long baseTimestamp, int partitionWithoutKey, ByteWriter changes) {
+    private void add(ByteReader record, long baseTimestamp, int partition, boolean pinned, ByteWriter changes) {
         record.skip(1); // Attributes, of which there are none yet.
         long timestamp = baseTimestamp + record.readSigned();
         long unusedOffset = record.readSigned();
@@ -144,13 +152,15 @@ final class Decoder {
         if (record.hasRemaining()) {
             throw new MalformedException("A record is longer than its fields");
         }
-        if (key == null && partitionWithoutKey == NO_PARTITION) {
+        if (key == null && partition == NO_PARTITION) {
             throw invalid("The table has fewer partitions than streams, and none in this one for records without a key."
                     + " Give them keys, or write to a table with more partitions.");
         }
         int start = changes.size();
-        ChangeFormat.writeRecord(
-                changes, key, partitionWithoutKey, value, headers.view(), nullHeaders.view(), timestamp);
+        ChangeFormat.writeRecord(changes, key, partition, value, headers.view(), nullHeaders.view(), timestamp);
+        if (pinned) {
+            ChangeFormat.pinRecord(changes, start, partition);
+        }
         change.read(new ByteReader(changes.view().array(), start, changes.size() - start));
         change.validate();
     }

@@ -16,7 +16,7 @@ import net.jpountz.xxhash.XXHashFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a key in order when its producer sends it to several partitions, as a round-robin partitioner does.
+ * Keeps a key of a hashed table in order when its producer sends it to several partitions, as a round-robin partitioner does.
  *
  * <p>A client batches each partition by itself, so only the timestamps say which of two such records it took first. A
  * key may therefore change partition only with a later timestamp, and once its last record is saved. Otherwise the batch
@@ -29,8 +29,10 @@ final class KeyOrder {
     private static final int SLOTS = 1 << 17;
     private static final int SOURCES = 1 << 14;
     private static final String ADVICE =
-            " Use a partitioner that sends each key to one partition. If this is MirrorMaker,"
-                    + " the source topic has the key in two partitions, as after it has gained partitions.";
+            " Use a partitioner that sends each key to one partition, or a topic that keeps the producer's partitions:"
+                    + " one that a Kafka client creates, or a table made with --partition-by producer. If this is"
+                    + " MirrorMaker, the source topic has the key in two partitions, as after it has gained partitions.";
+
     static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
     /**

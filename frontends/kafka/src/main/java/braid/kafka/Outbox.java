@@ -5,8 +5,12 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Table;
 import braid.protocol.Deadlines;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -15,17 +19,21 @@ import braid.server.Errand;
 import braid.server.FrontendContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes the batches of all idempotent producers to their sections' intakes, in one request for each turn of the loop.
+ * Takes the batches of all idempotent producers to their intakes, in one request for each turn of the loop.
  * An intake makes its rounds on the tick, so to wait for one here as well would only add to the wait.
  *
  * <p>Under load it makes producers wait, and never refuses. A refusal puts every later batch out of
  * turn, and a producer then resends them one at a time, which is slower than the load that caused it.
+ *
+ * <p>A connection's answers leave in order, so a shard that is down would hold up its producers' other partitions. A
+ * section's intake refuses such batches itself. Those of pinned tables are refused here, once their shard is <em>silent</em>.
  */
 final class Outbox {
     private static final long CROWDED_BYTES = 16 << 20;
@@ -38,14 +46,27 @@ final class Outbox {
 
     private static final long STALL_PAUSE_MICROS = 50_000;
 
-    private record Entry(Errand errand, ProducerBatch batch, CompletableFuture<Void> result) {}
+    /** Longer than a failover. */
+    private static final long SILENCE_MICROS = 2_500_000;
+
+    /** The intake of a section, or for pinned tables that of a shard. */
+    record IntakeId(int number, boolean pinned) {
+        static IntakeId of(Feed feed, int partition) {
+            Table table = feed.tables().get(0);
+            return table.pinned()
+                    ? new IntakeId(table.shardOf(partition), true)
+                    : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
+        }
+    }
+
+    private record Entry(Errand errand, ProducerBatch batch, CompletableFuture<Long> result) {}
 
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
         long bytes;
     }
 
-    private static final class Section {
+    private static final class ToIntake {
         final ArrayDeque<Load> unsent = new ArrayDeque<>();
 
         /** By the order in which they were sent, those that came late. They go again, before all others. */
@@ -54,9 +75,17 @@ final class Outbox {
         final Deadlines deadlines;
         long loads;
         long sentBytes;
-        int sentRequests;
+        final List<Load> sent = new ArrayList<>();
 
-        Section(Loop loop) {
+        /** Since when it has owed an answer and given none, or {@code Long.MAX_VALUE}. */
+        long owingSince = Long.MAX_VALUE;
+
+        /** Until when a request that has failed still counts as owed. */
+        long owedUntil = Long.MIN_VALUE;
+
+        boolean isWatched;
+
+        ToIntake(Loop loop) {
             this.deadlines = new Deadlines(loop);
         }
     }
@@ -64,7 +93,7 @@ final class Outbox {
     private final FrontendContext context;
     private final Loop loop;
     private final BraidClient client;
-    private final Map<Integer, Section> sections = new TreeMap<>();
+    private final Map<IntakeId, ToIntake> queues = new LinkedHashMap<>();
     private long unsavedBytes;
     private boolean pausing;
 
@@ -74,8 +103,9 @@ final class Outbox {
         this.client = client;
     }
 
-    CompletableFuture<Void> add(Errand errand, int section, ProducerBatch batch) {
-        ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section(loop)).unsent;
+    /** Returns the batch's offset, or {@link Outcome#NO_OFFSET}. */
+    CompletableFuture<Long> add(Errand errand, IntakeId intake, ProducerBatch batch) {
+        ArrayDeque<Load> unsent = queues.computeIfAbsent(intake, key -> new ToIntake(loop)).unsent;
         if (unsent.isEmpty()) {
             loop.execute(this::flush);
         }
@@ -83,7 +113,7 @@ final class Outbox {
             unsent.add(new Load());
         }
         Load load = unsent.getLast();
-        CompletableFuture<Void> result = new CompletableFuture<>();
+        CompletableFuture<Long> result = new CompletableFuture<>();
         load.entries.add(new Entry(errand, batch, result));
         load.bytes += batch.weight();
         unsavedBytes += batch.weight();
@@ -96,25 +126,61 @@ final class Outbox {
     }
 
     private void flush() {
-        sections.forEach((number, section) -> {
-            if (section.sentRequests == 0) {
-                section.late.descendingMap().values().forEach(section.unsent::addFirst);
-                section.late.clear();
+        queues.forEach((intake, queue) -> {
+            if (queue.sent.isEmpty()) {
+                queue.late.descendingMap().values().forEach(queue.unsent::addFirst);
+                queue.late.clear();
             }
             while (!pausing
-                    && section.late.isEmpty()
-                    && !section.unsent.isEmpty()
-                    && section.sentRequests < SENT_REQUESTS
-                    && section.sentBytes + section.unsent.peek().bytes <= SENT_BYTES) {
+                    && queue.late.isEmpty()
+                    && !queue.unsent.isEmpty()
+                    && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
+                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES) {
                 // The deadline is fixed first, so that a pause in between is noticed.
-                LeaderTime deadline = section.deadlines.next();
+                LeaderTime deadline = queue.deadlines.next();
                 if (context.isWaking()) {
                     pause();
                 } else {
-                    send(number, section, withoutWithdrawn(section.unsent.remove()), deadline);
+                    send(intake, queue, withoutWithdrawn(queue.unsent.remove()), deadline);
                 }
             }
+            if (isSilent(intake, queue)) {
+                refuseAll(intake, queue);
+            } else if (intake.pinned && !queue.sent.isEmpty() && !queue.isWatched) {
+                watch(queue);
+            }
         });
+    }
+
+    private boolean isSilent(IntakeId intake, ToIntake queue) {
+        return intake.pinned && queue.owingSince <= loop.nowMicros() - SILENCE_MICROS;
+    }
+
+    private void watch(ToIntake queue) {
+        queue.isWatched = true;
+        loop.schedule(queue.owingSince + SILENCE_MICROS - loop.nowMicros(), () -> {
+            queue.isWatched = false;
+            flush();
+        });
+    }
+
+    /** What was sent stays under way, and its answer ends the silence. The producers send the same batches again. */
+    private void refuseAll(IntakeId intake, ToIntake queue) {
+        List<Load> refused = new ArrayList<>(queue.unsent);
+        refused.addAll(queue.late.values());
+        refused.forEach(load -> unsavedBytes -= load.bytes);
+        queue.unsent.clear();
+        queue.late.clear();
+        refused.addAll(queue.sent);
+        List<Entry> waiting = refused.stream()
+                .flatMap(load -> load.entries.stream())
+                .filter(entry -> !entry.result.isDone())
+                .toList();
+        if (!waiting.isEmpty()) {
+            BraidException why =
+                    new BraidException(ErrorCode.UNAVAILABLE, "Shard " + intake.number + " does not answer.");
+            loop.execute(() -> waiting.forEach(entry -> entry.result.completeExceptionally(why)));
+        }
     }
 
     private void pause() {
@@ -140,29 +206,37 @@ final class Outbox {
         return wanted;
     }
 
-    private void send(int number, Section section, Load load, LeaderTime deadline) {
+    private void send(IntakeId intake, ToIntake queue, Load load, LeaderTime deadline) {
         if (load.entries.isEmpty()) {
             return;
         }
-        long place = section.loads++;
+        long place = queue.loads++;
         long sentAt = loop.nowMicros();
-        section.sentBytes += load.bytes;
-        section.sentRequests++;
-        load.entries.forEach(entry -> entry.errand.onSent(section.deadlines.lapseAt()));
+        queue.sentBytes += load.bytes;
+        if (queue.sent.isEmpty() && sentAt > queue.owedUntil) {
+            queue.owingSince = sentAt;
+        }
+        queue.sent.add(load);
+        load.entries.forEach(entry -> entry.errand.onSent(queue.deadlines.lapseAt()));
         List<ProducerBatch> batches = load.entries.stream().map(Entry::batch).toList();
         Futures.whenDone(
                 loop,
-                client.call(new Produce(number, batches, deadline)).whenComplete((produced, failure) -> {
-                    section.sentBytes -= load.bytes;
-                    section.sentRequests--;
-                    loop.execute(this::flush);
-                }),
+                client.call(new Produce(intake.number, intake.pinned, batches, deadline))
+                        .whenComplete((produced, failure) -> {
+                            queue.sentBytes -= load.bytes;
+                            queue.sent.remove(load);
+                            queue.owedUntil = failure == null ? Long.MIN_VALUE : loop.nowMicros() + SILENCE_MICROS;
+                            if (failure == null) {
+                                queue.owingSince = queue.sent.isEmpty() ? Long.MAX_VALUE : loop.nowMicros();
+                            }
+                            loop.execute(this::flush);
+                        }),
                 produced -> {
                     if (produced.wasLate()) {
-                        section.deadlines.onLate(produced.time(), sentAt);
-                        section.late.put(place, load);
+                        queue.deadlines.onLate(produced.time(), sentAt);
+                        queue.late.put(place, load);
                     } else {
-                        section.deadlines.onInTime(produced.time(), sentAt);
+                        queue.deadlines.onInTime(produced.time(), sentAt);
                         answer(load, produced);
                     }
                     load.entries.forEach(entry -> entry.errand.onAnswered());
@@ -176,9 +250,10 @@ final class Outbox {
     private void answer(Load load, Produced produced) {
         unsavedBytes -= load.bytes;
         for (int i = 0; i < load.entries.size(); i++) {
-            Failure refusal = produced.outcomes().get(i).refusal();
+            Outcome outcome = produced.outcomes().get(i);
+            Failure refusal = outcome.refusal();
             if (refusal == null) {
-                load.entries.get(i).result.complete(null);
+                load.entries.get(i).result.complete(outcome.offset());
             } else {
                 load.entries.get(i).result.completeExceptionally(refusal.toException());
             }

@@ -8,8 +8,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.server.Assurance;
 import java.util.ArrayList;
@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One produce request. An idempotent producer's batches go through an intake, which checks their sequence numbers; all
- * others go to their connection's {@link WriteQueue}. The answer names no offset, since a batch's keys scatter.
+ * others go to their connection's {@link WriteQueue}. The answer names an offset only for a pinned table. In any
+ * other, a batch's keys scatter.
  */
 final class Production {
     private static final long FAR_BELOW_ZERO = Long.MIN_VALUE / 2;
@@ -119,12 +120,16 @@ final class Production {
         return Refusals.orElse(
                 previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
                         .thenCompose(feed -> saveInTurn(
-                                feed, data, assurance, saved -> outcomes.add(Refusals.orElse(saved, refuse)))),
+                                feed,
+                                data,
+                                assurance,
+                                saved -> outcomes.add(Refusals.orElse(
+                                        saved.thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
                 refuse);
     }
 
     private CompletableFuture<Void> saveInTurn(
-            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Void>> onStarted) {
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
         if (!table.isTable()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -147,7 +152,7 @@ final class Production {
 
     /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
     private @Nullable CompletableFuture<?> trySave(
-            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Void>> onStarted) {
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
         Broker broker = call.broker();
         if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
@@ -165,9 +170,9 @@ final class Production {
             }
         }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
-        if (Topics.partitionsOf(table) > 1) {
+        if (Topics.partitionsOf(table) > 1 && !isPinned(table)) {
             Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
-            CompletableFuture<?> earlier = broker.keyOrder.admit(sent, decoded.changes());
+            CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
             if (earlier != null) {
                 return earlier;
             }
@@ -184,13 +189,30 @@ final class Production {
         return null;
     }
 
+    /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
+    private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
+        try {
+            return call.broker().keyOrder.admit(sent, decoded.changes());
+        } catch (BraidException disorder) {
+            if (call.request().acks() != 0) {
+                throw disorder;
+            }
+            call.complain("writes to %s with acks=0: %s".formatted(table.name(), disorder.getMessage()));
+            return null;
+        }
+    }
+
+    private static boolean isPinned(Feed table) {
+        return table.tables().get(0).pinned();
+    }
+
     /** A producer without an id is known by its connection. */
     private long sourceOf(Feed table, RecordBatch batch) {
         long producer = batch.hasProducerId() ? batch.producerId() : call.connection().id;
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 
-    private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
+    private CompletableFuture<Long> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
@@ -202,7 +224,7 @@ final class Production {
                 .outbox
                 .add(
                         call.connection().errand,
-                        table.homes().get(partition) / KafkaProtocol.sectionSize(table.shards()),
+                        Outbox.IntakeId.of(table, partition),
                         new ProducerBatch(
                                 table.id(),
                                 partition,
@@ -215,14 +237,25 @@ final class Production {
                                 call.connection().id,
                                 call.connection().rewinds.areExpectedIn(table.name(), partition),
                                 !call.isFromLibrdkafka()))
-                .thenRun(assurance::onSaved);
+                .thenApply(offset -> {
+                    assurance.onSaved();
+                    return offset;
+                });
+    }
+
+    private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
+        if (isPinned(table) && offset != Outcome.NO_OFFSET) {
+            answer.setBaseOffset(offset);
+        }
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {
         if (why.code() == ErrorCode.NOT_FOUND) {
             call.caller().forgetTopic(topic);
         }
-        answer.setErrorCode(Refusals.ofWriting(why).code()).setErrorMessage(why.getMessage());
+        answer.setErrorCode(Refusals.ofWriting(why).code())
+                .setErrorMessage(why.getMessage())
+                .setBaseOffset(noOffset());
         if (call.request().acks() == 0) {
             call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
         } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {

@@ -29,11 +29,8 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
-/** What {@code kafka-topics} and Kafka Connect need. Creating a topic creates a table. */
+/** What {@code kafka-topics} and Kafka Connect need. Creating a topic creates a pinned table. */
 final class TopicAdmin {
-    /** The table's own partitions, which Kafka clients never see. Idle ones cost nothing. */
-    private static final int TABLE_PARTITIONS = 4096;
-
     private static final int COPIES = 3;
 
     private TopicAdmin() {}
@@ -101,9 +98,7 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
-        int streams = topic.numPartitions() == -1 ? Admin.DEFAULT_STREAMS : topic.numPartitions();
-        // Users choose one partition for one order over all keys, which only one partition of a table has.
-        int partitions = streams == 1 ? 1 : TABLE_PARTITIONS;
+        int partitions = topic.numPartitions() == -1 ? Admin.DEFAULT_STREAMS : topic.numPartitions();
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
                 ? checkAbsent(call.caller(), result)
                         .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
@@ -113,7 +108,7 @@ final class TopicAdmin {
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .createTable(topic.name(), partitions, "", streams)
+                        .createPinnedTable(topic.name(), partitions)
                         .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
         return Refusals.orElse(created, why -> refusal(result, why));
     }

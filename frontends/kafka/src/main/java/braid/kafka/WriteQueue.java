@@ -6,6 +6,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
@@ -26,14 +27,19 @@ import java.util.concurrent.CompletableFuture;
  * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
  * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
  * full disks only if none of its batch was saved. A batch for several shards is begun only if all have room, and if a disk
- * then fills under it, the rest waits for a while.
+ * then fills under it, the rest waits for a while. A batch for a pinned table is never divided.
  */
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
     private static final long ROOM_PAUSE_MICROS = 500_000;
 
-    /** {@code waitsUntil} is the loop's time until which it is tried again on full disks. */
-    private record Piece(Part part, long waitsUntil, CompletableFuture<Void> saved) {}
+    /**
+     * A part that waits for its shard.
+     *
+     * @param waitsUntil the loop's time until which it is tried again on full disks
+     * @param saved completes with its first change's Kafka offset, which has a meaning only in a pinned table
+     */
+    private record Piece(Part part, long waitsUntil, CompletableFuture<Long> saved) {}
 
     private final Loop loop;
     private final Errand errand;
@@ -61,13 +67,13 @@ final class WriteQueue {
         return waiting.getLast();
     }
 
-    /** Saves changes, after those of all earlier turns. */
-    CompletableFuture<Void> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
+    /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
+    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
         long waitsUntil = isDivided ? loop.nowMicros() + patienceMicros : Long.MIN_VALUE;
-        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        List<CompletableFuture<Long>> writes = new ArrayList<>();
         busy = true;
         return caller.rooms
                 .require(table.id(), isDivided ? parts.byShard().keySet() : Set.of())
@@ -78,13 +84,14 @@ final class WriteQueue {
                 })
                 .thenCompose(all -> outcomeOf(writes))
                 .thenCompose(saved -> assurance.confirm())
+                .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
 
     private static Parts divide(Feed feed, Bytes changes) {
         Table table = feed.tables().get(0);
-        Parts parts = new Parts(feed);
+        Parts parts = new Parts(feed, table.pinned() ? Limits.PINNED_BATCH_BYTES : Limits.BATCH_BYTES);
         ChangeFormat change = new ChangeFormat();
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
             change.read(in);
@@ -109,13 +116,16 @@ final class WriteQueue {
     }
 
     private void offer(
-            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Void>> writes) {
+            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Long>> writes) {
         parts.byShard().forEach((shard, inOrder) -> {
             boolean idle = !following.containsKey(shard);
             ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
             for (Part part : inOrder) {
                 queue.add(new Piece(part, waitsUntil, new CompletableFuture<>()));
-                writes.add(queue.getLast().saved.thenRun(() -> assurance.onPartSaved(shard)));
+                writes.add(queue.getLast().saved.thenApply(offset -> {
+                    assurance.onPartSaved(shard);
+                    return offset;
+                }));
                 unsavedBytes += part.bytes();
             }
             if (idle) {
@@ -132,7 +142,9 @@ final class WriteQueue {
         }
         List<Piece> pieces = new ArrayList<>(List.of(queue.remove()));
         Part batch = pieces.get(0).part;
+        List<Integer> starts = new ArrayList<>(List.of(0));
         while (!queue.isEmpty() && batch.tryJoin(queue.element().part)) {
+            starts.add(batch.count() - queue.element().part.count());
             pieces.add(queue.remove());
         }
         var unused = save(
@@ -144,9 +156,10 @@ final class WriteQueue {
                             unsavedBytes -= batch.bytes();
                             giveTurnsSoon();
                             sendNext(caller, shard, queue);
-                            for (Piece piece : pieces) {
+                            for (int i = 0; i < pieces.size(); i++) {
+                                Piece piece = pieces.get(i);
                                 if (failure == null) {
-                                    piece.saved.complete(null);
+                                    piece.saved.complete(ack.offsetOf(starts.get(i)));
                                 } else {
                                     piece.saved.completeExceptionally(failure);
                                 }
@@ -165,12 +178,12 @@ final class WriteQueue {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private static boolean foundNoRoom(CompletableFuture<Void> write) {
+    private static boolean foundNoRoom(CompletableFuture<Long> write) {
         return write.handle((done, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL))
                 .join();
     }
 
-    private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Void>> writes) {
+    private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Long>> writes) {
         return Refusals.orElse(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)), why -> {
             if (why.code() != ErrorCode.DISK_FULL || writes.stream().allMatch(WriteQueue::foundNoRoom)) {
                 throw why;

@@ -108,10 +108,10 @@ class ProducedRecordsTest extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 7, 16})
-    void keyHasTheSamePartitionInTopicsWithAsManyPartitions(int partitions) throws Exception {
+    void keyHasTheSamePartitionInHashedTopicsWithAsManyPartitions(int partitions) throws Exception {
         List<String> topics = List.of("a" + partitions, "b" + partitions, "c" + partitions, "d" + partitions);
-        create(new NewTopic(topics.get(0), partitions, (short) 3));
-        create(new NewTopic(topics.get(1), partitions, (short) 3));
+        cluster.braid.await(cluster.braid.admin().createTable(topics.get(0), 4096, "", partitions));
+        cluster.braid.await(cluster.braid.admin().createTable(topics.get(1), 4096, "", partitions));
         cluster.braid.await(cluster.braid.admin().createTable(topics.get(2), 50, "", partitions));
         cluster.braid.await(cluster.braid.admin().createTable(topics.get(3), partitions, "", partitions));
         List<String> keys = IntStream.range(0, 1000).mapToObj(i -> "k" + i).toList();

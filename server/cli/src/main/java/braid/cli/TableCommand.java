@@ -5,6 +5,7 @@ import braid.json.TableView;
 import braid.model.Feed;
 import braid.model.Words;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +30,8 @@ final class TableCommand {
             description = {"Create a table.", "Idle partitions cost nothing, and their number cannot change later."},
             footer = {
                 "  braid table create orders --partitions 30000",
-                "  braid table create stock --partitions 10000 --partition-by prefix:/"
+                "  braid table create stock --partitions 10000 --partition-by prefix:/",
+                "  braid table create replies --partitions 8 --partition-by producer"
             })
     static final class Create extends ClientCommand {
         private static final int DEFAULT_PARTITIONS = 1024;
@@ -37,13 +39,18 @@ final class TableCommand {
         @Parameters(paramLabel = "TABLE", description = "Its name: letters, digits, '_', '.' and '-'.")
         String name = "";
 
-        @Option(names = "--partitions", paramLabel = "N", description = "How many. Default: 1024.")
-        int partitions = DEFAULT_PARTITIONS;
+        @Option(
+                names = "--partitions",
+                paramLabel = "N",
+                description = "How many. Default: 1024, or by producer one for each stream.")
+        @Nullable
+        Integer partitions;
 
         @Option(
                 names = "--partition-by",
-                paramLabel = "key|prefix:DELIMITER",
-                description = "What picks a key's partition: all of it, or its start up to a delimiter. Default: key.")
+                paramLabel = "key|prefix:DELIMITER|producer",
+                description =
+                        "What picks a change's partition: its key, the key's start up to a delimiter, or its Kafka producer. Default: key.")
         String partitionBy = TableView.BY_KEY;
 
         @Mixin
@@ -51,14 +58,15 @@ final class TableCommand {
 
         @Override
         void run(BraidClient client) {
-            TableView table = TableView.of(client.await(
-                    client.admin().createTable(name, partitions, TableView.delimiterOf(partitionBy), streams.count())));
+            int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
+            TableView table = client.await(TableView.create(
+                    client.admin(), name, partitions == null ? byDefault : partitions, partitionBy, streams.count()));
             output().print(
                             table,
                             "Created table %s with %s. Its own feed has %s."
                                     .formatted(
                                             name,
-                                            Words.count(partitions, "partition"),
+                                            Words.count(table.partitions(), "partition"),
                                             Words.count(table.streams(), "stream")));
         }
     }

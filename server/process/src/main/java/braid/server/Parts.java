@@ -35,6 +35,10 @@ public final class Parts {
             return changes.size();
         }
 
+        public int count() {
+            return count;
+        }
+
         /** Appends a later part for the same shard, if that is of the same table and fits. */
         public boolean tryJoin(Part later) {
             boolean fits = later.table.identity() == table.identity() && bytes() + later.bytes() <= Limits.BATCH_BYTES;
@@ -66,12 +70,19 @@ public final class Parts {
     /** A part's place in a sparse session. See {@link Batch}. */
     public record Numbers(long session, long since, long number, long acknowledged, int recoveries) {}
 
+    private final int partBytes;
     private final Feed feed;
     private final Table table;
     private final Map<Integer, List<Part>> byShard = new TreeMap<>();
     private final ByteWriter encoded = new ByteWriter();
 
     public Parts(Feed table) {
+        this(table, Limits.BATCH_BYTES);
+    }
+
+    /** Makes parts of at most so many bytes. */
+    public Parts(Feed table, int partBytes) {
+        this.partBytes = partBytes;
         this.feed = table;
         this.table = table.tables().get(0);
     }
@@ -83,7 +94,7 @@ public final class Parts {
         encoded.writeRaw(change);
         int shard = table.shardOf(partition);
         List<Part> parts = byShard.computeIfAbsent(shard, unused -> new ArrayList<>());
-        if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > Limits.BATCH_BYTES) {
+        if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > partBytes) {
             parts.add(new Part(feed, shard));
         }
         Part last = parts.get(parts.size() - 1);

@@ -1,0 +1,226 @@
+package braid.topic;
+
+import static braid.protocol.KafkaProtocol.PRODUCE_BYTES;
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Catalog;
+import braid.catalog.Catalog.Recovery;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.Produced;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.LeaderTime;
+import braid.shard.MarkedWrites;
+import braid.shard.ProducerMarks;
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.shard.Tenure;
+import braid.wire.Records;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves the batches of idempotent Kafka producers in the partitions that pinned tables have in one shard, once and in
+ * order. It runs on that shard's leader.
+ *
+ * <p>Unlike an {@link Intake}, it forwards nothing: one log entry holds the changes of a {@link PinnedRound}, its
+ * producers' new marks and the batches' offsets. One entry is under way at a time, and the next has all that came meanwhile.
+ * A repeat or a refusal is answered after an entry too, so a deposed leader gives no answer.
+ */
+final class PinnedIntake {
+    static final String PREFIX = "pinned/";
+
+    private static final String HEAD = PREFIX + "head";
+    private static final long WAITING_BYTES = 4L * PRODUCE_BYTES;
+    private static final long ROOM_PAUSE_MICROS = 10_000;
+
+    /**
+     * What every entry writes.
+     *
+     * @param uptime for how many microseconds the intake has had a leader
+     * @param recoveries how many of the cluster's forced recoveries and restores it has dealt with
+     */
+    private record Head(long uptime, int recoveries) {}
+
+    private record Submission(
+            List<ProducerBatch> batches,
+            long bytes,
+            @Nullable LeaderTime deadline,
+            List<Supplier<Outcome>> outcomes,
+            CompletableFuture<Produced> answer) {}
+
+    private final Loop loop;
+    private final Catalog catalog;
+    private final Shard shard;
+    private final MarkedWrites writes;
+    private final Supplier<Producers> storedProducers;
+    private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
+    private long waitingBytes;
+
+    /** Null while an entry that was proposed earlier may still be committed, so that the registers cannot be believed. */
+    private @Nullable Producers producers;
+
+    /** The loop's time at which the uptime would have been 0. */
+    private long startedAt;
+
+    private boolean busy;
+    private boolean closed;
+
+    PinnedIntake(Loop loop, Catalog catalog, Shard shard, MarkedWrites writes, Supplier<Producers> storedProducers) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.shard = shard;
+        this.writes = writes;
+        this.storedProducers = storedProducers;
+    }
+
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches, @Nullable LeaderTime deadline) {
+        long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
+        if (bytes > PRODUCE_BYTES) {
+            throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
+        }
+        if (waitingBytes + bytes > WAITING_BYTES) {
+            throw new BraidException(ErrorCode.OVERLOADED, "Shard " + shard.id() + " is behind with its writes.");
+        }
+        Submission submission = new Submission(batches, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+        waiting.add(submission);
+        waitingBytes += bytes;
+        if (!busy) {
+            busy = true;
+            loop.execute(this::advance);
+        }
+        return submission.answer;
+    }
+
+    void close() {
+        closed = true;
+        fail(List.of(), new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader."));
+    }
+
+    private void advance() {
+        refuseLate();
+        if (closed || waiting.isEmpty()) {
+            busy = false;
+        } else if (producers == null) {
+            whenCommitted(shard.close(Stamps.NONE), List.of(), this::load);
+        } else {
+            commitRound(producers);
+        }
+    }
+
+    private void load() {
+        producers = storedProducers.get();
+        startedAt = loop.nowMicros() - readHead().uptime;
+    }
+
+    private void commitRound(Producers known) {
+        int expectedBytes = (int) Math.min(waitingBytes, PRODUCE_BYTES);
+        try {
+            writes.requireRoom(expectedBytes);
+        } catch (BraidException refusal) {
+            onNoRoom(refusal);
+            return;
+        }
+        long uptime = loop.nowMicros() - startedAt;
+        int dealtWith = readHead().recoveries;
+        List<Recovery> recoveries = catalog.recoveries();
+        Put head = new Put(
+                HEAD, Put.ANY, Records.encode(Head.class, new Head(uptime, Math.max(dealtWith, recoveries.size()))));
+        int lastLoss = IntStream.range(dealtWith, recoveries.size())
+                .filter(index -> IntStream.range(0, catalog.shards()).anyMatch(recoveries.get(index)::concerns))
+                .max()
+                .orElse(-1);
+        if (lastLoss >= 0) {
+            // Marks go back only together with their changes, so they still prove that a batch is not saved.
+            whenCommitted(shard.update(List.of(head, known.lossOfChanges(uptime, lastLoss + 1))), List.of(), () -> {});
+            return;
+        }
+
+        PinnedRound round = new PinnedRound(catalog, shard, known, uptime, expectedBytes);
+        List<Submission> taken = take(PRODUCE_BYTES);
+        taken.forEach(each -> each.batches.forEach(batch -> each.outcomes.add(round.admit(batch))));
+        ProducerMarks marks = round.finish(List.of(head));
+        whenCommitted(
+                marks.starts().isEmpty()
+                        ? shard.update(marks.puts())
+                        : writes.save(round.changes(), marks, () -> !closed),
+                taken,
+                () -> taken.forEach(each ->
+                        answer(each, each.outcomes.stream().map(Supplier::get).toList())));
+    }
+
+    /** Batches wait for a shard that is behind. A full disk may last, and must not hold up their producers' other partitions. */
+    private void onNoRoom(BraidException why) {
+        if (why.code() == ErrorCode.DISK_FULL) {
+            // A batch may be a repeat, and DISK_FULL would tell its producer that it is not saved.
+            Outcome unknown = new Outcome(Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())));
+            take(Long.MAX_VALUE).forEach(each -> answer(each, Collections.nCopies(each.batches.size(), unknown)));
+        } else if (why.code() != ErrorCode.OVERLOADED) {
+            take(Long.MAX_VALUE).forEach(each -> each.answer.completeExceptionally(why));
+        }
+        loop.schedule(ROOM_PAUSE_MICROS, this::advance);
+    }
+
+    /** The next entry is begun in a task of its own, since this one completes while the shard applies it. */
+    private void whenCommitted(CompletableFuture<Long> entry, List<Submission> submissions, Runnable next) {
+        Futures.whenDone(
+                loop,
+                entry,
+                stamp -> {
+                    next.run();
+                    loop.execute(this::advance);
+                },
+                refusal -> {
+                    fail(submissions, refusal);
+                    loop.execute(this::advance);
+                });
+    }
+
+    private void fail(List<Submission> inDoubt, BraidException why) {
+        producers = null;
+        List<Submission> all = new ArrayList<>(inDoubt);
+        all.addAll(take(Long.MAX_VALUE));
+        BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
+        all.forEach(each -> each.answer.completeExceptionally(retry));
+    }
+
+    private List<Submission> take(long mostBytes) {
+        List<Submission> taken = new ArrayList<>();
+        for (long room = mostBytes; !waiting.isEmpty() && waiting.element().bytes <= room; ) {
+            Submission next = waiting.remove();
+            room -= next.bytes;
+            waitingBytes -= next.bytes;
+            taken.add(next);
+        }
+        return taken;
+    }
+
+    private void answer(Submission submission, List<Outcome> outcomes) {
+        submission.answer.complete(new Produced(outcomes, shard.tenure().now()));
+    }
+
+    private void refuseLate() {
+        LeaderTime now = shard.tenure().now();
+        List<Submission> late = new ArrayList<>();
+        waiting.removeIf(each -> Tenure.hasPassed(each.deadline, now) && late.add(each));
+        late.forEach(each -> waitingBytes -= each.bytes);
+        late.forEach(each -> each.answer.complete(Produced.late(now)));
+    }
+
+    private Head readHead() {
+        Register stored = shard.registers().get(HEAD);
+        return stored == null ? new Head(0, 0) : Records.decode(Head.class, requireNonNull(stored.value()));
+    }
+}

@@ -1,0 +1,136 @@
+package braid.topic;
+
+import braid.catalog.Catalog;
+import braid.catalog.OffsetBases;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.Table;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.shard.ProducerMarks;
+import braid.shard.ProducerMarks.BatchOffset;
+import braid.shard.ProducerMarks.BatchStart;
+import braid.shard.Registers.Put;
+import braid.shard.Shard;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Gathers what one entry of a {@link PinnedIntake} commits, and afterwards knows each batch's offset. */
+final class PinnedRound {
+    /** Put before the key of a producer's mark, this gives that of its last batches' offsets. */
+    private static final String OFFSETS = "offsets/";
+
+    private final Catalog catalog;
+    private final Shard shard;
+    private final Producers producers;
+    private final long uptime;
+    private final ChangeFormat change = new ChangeFormat();
+    private final ByteWriter changes;
+    private final List<BatchStart> starts = new ArrayList<>();
+
+    /** By the key of their offsets, the producers' numbers of the batches that this round saves. */
+    private final Map<String, List<Integer>> added = new HashMap<>();
+
+    private int count;
+
+    PinnedRound(Catalog catalog, Shard shard, Producers producers, long uptime, int expectedBytes) {
+        this.catalog = catalog;
+        this.shard = shard;
+        this.producers = producers;
+        this.uptime = uptime;
+        this.changes = new ByteWriter(expectedBytes);
+    }
+
+    /** Takes a batch if it is its producer's next. Ask for its outcome once the round is committed, and before the next is. */
+    Supplier<Outcome> admit(ProducerBatch batch) {
+        try {
+            long base = OffsetBases.of(catalog, checkedTableOf(batch), List.of(shard.id()))
+                    .last();
+            String key = OFFSETS + producers.keyOf(batch);
+            if (producers.accept(batch, uptime)) {
+                add(batch, key, base);
+            }
+            return outcomeOfSaved(key, batch.sequence());
+        } catch (BraidException refusal) {
+            return () -> new Outcome(Failure.of(refusal));
+        }
+    }
+
+    Bytes changes() {
+        return changes.view();
+    }
+
+    /** Ends the round. A producer that is forgotten loses its offsets too. */
+    ProducerMarks finish(List<Put> puts) {
+        List<Put> all = new ArrayList<>(puts);
+        producers.takeChanges(all, uptime);
+        all.addAll(all.stream()
+                .filter(put -> put.value() == null)
+                .map(put -> new Put(OFFSETS + put.key(), Put.ANY, null))
+                .toList());
+        return new ProducerMarks(all, starts);
+    }
+
+    private Feed checkedTableOf(ProducerBatch batch) {
+        Feed feed = Splitter.feedOf(batch, catalog);
+        Table table = feed.tables().get(0);
+        Splitter.check(batch, table, partition -> {
+            if (!table.pinned() || partition != batch.stream()) {
+                throw misplaced();
+            }
+        });
+        if (table.shardOf(batch.stream()) != shard.id()) {
+            throw misplaced();
+        }
+        return feed;
+    }
+
+    private BraidException misplaced() {
+        return new BraidException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The batch is not for one partition of a pinned table in shard " + shard.id() + ".");
+    }
+
+    private void add(ProducerBatch batch, String key, long base) {
+        starts.add(new BatchStart(key, batch.sequence(), count, base));
+        added.computeIfAbsent(key, absent -> new ArrayList<>()).add(batch.sequence());
+        count += batch.count();
+        long partition = PartitionIds.of(batch.table(), batch.stream());
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            int start = in.position();
+            change.read(in);
+            changes.writeVarint(partition);
+            changes.writeRaw(in.array(), start, in.position() - start);
+        }
+    }
+
+    /** The offset of an earlier round's batch is read at once, since this round's may displace it. */
+    private Supplier<Outcome> outcomeOfSaved(String key, int number) {
+        List<Integer> numbers = added.getOrDefault(key, List.of());
+        int place = numbers.lastIndexOf(number);
+        if (place >= 0) {
+            return () -> {
+                List<BatchOffset> offsets = ProducerMarks.offsetsIn(shard.registers(), key);
+                return new Outcome(
+                        null,
+                        offsets.get(offsets.size() - numbers.size() + place).offset());
+            };
+        }
+        long offset = ProducerMarks.offsetsIn(shard.registers(), key).stream()
+                .filter(earlier -> earlier.number() == number)
+                .mapToLong(BatchOffset::offset)
+                .max()
+                .orElse(Outcome.NO_OFFSET);
+        return () -> new Outcome(null, offset);
+    }
+}
