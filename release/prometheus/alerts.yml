@@ -18,6 +18,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Stop no other node until it is back or replaced."
 
+      - alert: BraidNodeAwaitsConsent
+        expr: max by (job) (braid_nodes_awaiting_consent) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes keep changes that a forced recovery lost. Their shards are short of copies until you decide."
+
       - alert: BraidShardShortOfACopy
         expr: max by (job) (braid_cluster_shards_short_of_a_copy) > 0
         for: 30m

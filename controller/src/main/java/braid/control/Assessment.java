@@ -112,7 +112,10 @@ final class Assessment {
     private NodeStatus assess(Member member) {
         Card card = member.card();
         int node = card.node();
-        if (!census.isUp(node)) {
+        ConsentWaits.Wait wait = ConsentWaits.of(catalog, node);
+        if (wait != null) {
+            problems.add(wait.cause() + " " + wait.remedy());
+        } else if (!census.isUp(node)) {
             problems.add(
                     member.lost()
                             ? "Node %d is lost. Start it, or retire it with 'braid node remove %d'."

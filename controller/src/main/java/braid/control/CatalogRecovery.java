@@ -97,9 +97,7 @@ final class CatalogRecovery {
                 || (own.replica().members().voters().equals(alone) && !named.isEmpty() && !named.equals(alone));
         List<Integer> missing = step == null ? List.of() : step.missing();
         Consumer<Draft> recordEra = draft -> draft.put(
-                Succession.KIND,
-                Catalog.SHARD,
-                succession.then(term, 0, named, missing, catalog.dates().leadMillis()));
+                Succession.KIND, Catalog.SHARD, succession.then(term, 0, Succession.Basis.of(Catalog.SHARD, catalog)));
         if (!unrecorded && !catalog.edition().isAfter(Edition.of(Editor.factsIn(own)))) {
             return succession.lacks(term) ? editor.edit(recordEra) : completedFuture(null);
         }

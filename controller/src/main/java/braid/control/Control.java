@@ -41,8 +41,8 @@ public final class Control {
         joiner.start(reconciler::startReplicas);
         reconciler.start();
         ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader, lost);
-        disposer.start();
-        new ShardFinder(context, shards, catalog, surveyor).start(editor);
+        disposer.start(editor);
+        new ShardFinder(context, shards, catalog, surveyor, disposer).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
@@ -61,6 +61,7 @@ public final class Control {
         new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
+        context.counters().add("nodes_awaiting_consent", () -> ConsentWaits.count(catalog));
     }
 
     public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {

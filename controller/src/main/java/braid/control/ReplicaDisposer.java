@@ -1,13 +1,15 @@
 package braid.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
-import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -18,14 +20,13 @@ import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
-import braid.shard.Shard;
 import braid.shard.Shards;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +35,16 @@ import org.slf4j.LoggerFactory;
  * Deletes this node's replicas that have moved away, or that a forced recovery has left out. The catalog only says which
  * those are, and may itself have been recovered from an old copy. So a replica goes only once the shard's own nodes show
  * that they hold it. Until then one that was left out is <em>set aside</em>: it serves nobody, but a recovery can use it.
+ *
+ * <p>A left-out replica with a change, table, feed, token or setting that the cluster lacks goes only with the operator's
+ * {@link Consent}. Without that the node stops and keeps all its replicas, so that they can be {@linkplain LeftOutFolder salvaged}.
  */
 final class ReplicaDisposer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisposer.class);
     private static final long TICK_MICROS = 250_000;
 
-    /** The file by which an operator gives up the replicas that no recovery knew of. It counts for one start. */
-    private static final String CONSENT = "accept-recovery";
-
-    /** The file by which an operator says that shards are about to be recovered from such replicas. It gives up none of the others. */
-    private static final String GO_BACK = "go-back";
+    /** An unused consent lasts at least so long, since the node may catch up with others that were left out before it hears of the recovery. */
+    private static final long LEAST_CONSENT_MICROS = 10_000_000;
 
     private final NodeContext context;
     private final Shards shards;
@@ -51,22 +52,23 @@ final class ReplicaDisposer {
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
     private final Spreader spreader;
-    private final ClockLag lag;
+    private final LogComparer comparer;
+    private final Consent consent;
+    private final ConsentWaits waits;
     private final LostReplicas lost;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
 
-    /** With the word {@link #GO_BACK}: by shard, the present term at this start. */
-    private final Map<Integer, Long> termsBeforeGoingBack = new HashMap<>();
-
-    private boolean consent;
+    private final long startedMicros;
+    private boolean stopping;
     private boolean asking;
     private boolean freeing;
 
-    /** Whether a replica has been discarded since the lag was last forgotten. A start may not know yet that it is left out. */
+    /** Whether a replica has been discarded since the start. */
     private boolean rejoining;
 
+    /** Blocks. */
     ReplicaDisposer(
             NodeContext context,
             Shards shards,
@@ -81,36 +83,19 @@ final class ReplicaDisposer {
         this.surveyor = surveyor;
         this.spreader = spreader;
         this.lost = lost;
-        this.lag = new ClockLag(context);
+        this.comparer = new LogComparer(shards, context.peers());
+        this.consent = new Consent(context.host());
+        this.waits = new ConsentWaits(context.self(), context.loop(), context.leaders(), catalog);
+        this.startedMicros = context.loop().nowMicros();
     }
 
-    /** Blocks. */
-    void start() {
-        consent = takeWord(context.host().disk(), CONSENT);
-        if (consent) {
-            takeWord(context.host().disk(), ClockLag.FILE.name());
-        }
-        lag.start();
-        if (takeWord(context.host().disk(), GO_BACK)) {
-            replicas.shards().forEach(shard -> termsBeforeGoingBack.put(shard, presentTerm(shard)));
-        }
+    void start(Editor editor) {
+        comparer.serve(context.dispatcher());
+        waits.serve(shards, editor);
         replicas.onSuperseded(this::onLaterEra);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
         setAside();
-    }
-
-    private static boolean takeWord(Disk disk, String name) {
-        try {
-            boolean given = disk.list(name).contains(name);
-            if (given) {
-                disk.delete(name);
-                disk.syncFolder();
-            }
-            return given;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
@@ -139,15 +124,15 @@ final class ReplicaDisposer {
     private void look() {
         for (ReplicaStatus replica : replicas.statuses()) {
             if (isOverruled(replica)) {
-                context.loop().fail(ShardFinder.conflict(requireNonNull(catalog.holding(replica.shard()))));
+                stopOverruled(ShardFinder.conflict(requireNonNull(catalog.holding(replica.shard()))));
                 return;
             }
         }
-        if (rejoining && !asking && !freeing && hasRejoined()) {
-            rejoining = false;
-            Futures.whenDone(context.loop(), lag.forget(), done -> {}, refusal -> {});
+        if ((consent.isOpen() || waits.isListed()) && hasRejoined()) {
+            consent.end();
+            waits.withdraw();
         }
-        if (asking && (freeing || !replicas.isDiskFull())) {
+        if (stopping || (asking && (freeing || !replicas.isDiskFull()))) {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
@@ -167,8 +152,10 @@ final class ReplicaDisposer {
     }
 
     private boolean hasRejoined() {
-        return replicas.statuses().stream()
-                .noneMatch(replica -> isLeftOut(replica) || isBeingTakenOver(replica.shard()));
+        return catalog.hasBeenCurrent()
+                && (rejoining || context.loop().nowMicros() - startedMicros > LEAST_CONSENT_MICROS)
+                && replicas.statuses().stream()
+                        .noneMatch(replica -> isLeftOut(replica) || isBeingTakenOver(replica.shard()));
     }
 
     /**
@@ -178,82 +165,157 @@ final class ReplicaDisposer {
     private CompletableFuture<?> dispose(List<Integer> due, boolean wholly) {
         return catalog.refresh()
                 .handle((done, behind) -> behind == null)
-                .thenCompose(fresh -> (wholly ? catalog.save() : CompletableFuture.completedFuture(null))
+                .thenCompose(fresh -> (wholly ? catalog.save() : completedFuture(null))
                         .thenCompose(saved -> surveyor.survey(due.stream()
                                 .flatMap(shard -> catalog.replicasOf(shard).stream())
                                 .distinct()
                                 .toList()))
-                        .thenCompose(census -> compareClocks(due, census)
-                                .thenAccept(compared -> dispose(compared, census, fresh, wholly))));
+                        .thenCompose(census -> {
+                            if (fresh) {
+                                dropMoved(due, census, wholly);
+                            }
+                            return Futures.all(leftOut().stream()
+                                            .map(replica -> compare(replica, census))
+                                            .toList())
+                                    .thenAccept(found -> decide(stillValid(found, due), census, wholly));
+                        }));
     }
 
-    /** Returns the shards to decide on: none if a further recovery is heard of meanwhile. */
-    private CompletableFuture<List<Integer>> compareClocks(List<Integer> due, Census census) {
-        List<Long> terms = due.stream().map(this::presentTerm).toList();
-        long latest = lastTermLeftOutOf();
-        return (latest == 0 || consent
-                        ? CompletableFuture.completedFuture(null)
-                        : lag.measure(clocksOfRecoveries(census), latest))
-                .thenApply(measured ->
-                        terms.equals(due.stream().map(this::presentTerm).toList()) ? due : List.of());
-    }
-
-    /** Returns the survivors, whose clocks have dated the recoveries. For one that is down, the shard's other nodes stand in. */
-    private List<Integer> clocksOfRecoveries(Census census) {
-        return replicas.statuses().stream()
-                .filter(this::isLeftOut)
-                .flatMap(replica -> Succession.lastSurvivor(catalog, replica.shard())
-                        .filter(census::isUp)
-                        .map(List::of)
-                        .orElseGet(() -> catalog.replicasOf(replica.shard()))
-                        .stream())
-                .filter(census::isUp)
-                .distinct()
-                .toList();
-    }
-
-    /** Returns the highest term of a recovery that has left out one of this node's replicas, or 0. */
-    private long lastTermLeftOutOf() {
-        return replicas.statuses().stream()
-                .filter(this::isLeftOut)
-                .mapToLong(replica -> presentTerm(replica.shard()))
-                .reduce(0, Math::max);
-    }
-
-    private void dispose(List<Integer> due, Census census, boolean fresh, boolean wholly) {
-        List<ReplicaStatus> unwanted = replicas.statuses().stream()
-                .filter(replica -> due.contains(replica.shard()) && isUnwanted(replica))
-                .toList();
-        List<ReplicaStatus> rivals =
-                unwanted.stream().filter(replica -> isRival(replica, census)).toList();
-        for (ReplicaStatus replica : rivals) {
-            if (isHeldInLaterEra(replica, census)) {
-                context.loop().fail(conflict(rivals, census));
-                return;
-            }
-        }
-        for (ReplicaStatus replica : unwanted) {
-            // The rivals' history is of no use without its catalog and its other shards.
-            boolean held = isLeftOut(replica)
-                    ? rivals.isEmpty() && isHeldInLaterEra(replica, census)
-                    : fresh && isHeldWithout(replica, census);
-            if (held && replicas.isDiskFull()) {
-                requireNonNull(shards.get(replica.shard())).logs().history().abandonBefore(Long.MAX_VALUE);
-            }
-            if (!held || !wholly) {
-                continue;
-            }
-            if (isLeftOut(replica)) {
-                discard(replica);
-            } else {
-                LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
-                replicas.remove(replica.shard());
+    private void dropMoved(List<Integer> due, Census census, boolean wholly) {
+        for (ReplicaStatus replica : replicas.statuses()) {
+            if (due.contains(replica.shard())
+                    && isUnwanted(replica)
+                    && !isLeftOut(replica)
+                    && isHeldWithout(replica, census)) {
+                makeRoom(replica.shard());
+                if (wholly) {
+                    LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
+                    replicas.remove(replica.shard());
+                }
             }
         }
     }
 
-    private void discard(ReplicaStatus replica) {
-        int shard = replica.shard();
+    /** Yields nothing while no node is seen to hold the shard's present history. */
+    private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
+        int shard = leftOut.shard();
+        OptionalInt holder = isUnwanted(leftOut) ? holderInLaterEra(shard, census) : OptionalInt.empty();
+        if (holder.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        if (shard != Catalog.SHARD && comparer.hasChanges(leftOut)) {
+            return compareWith(holder.getAsInt(), leftOut);
+        }
+        boolean lacking = shard == Catalog.SHARD && !onlyInOwnCatalog().isEmpty();
+        return completedFuture(
+                Optional.of(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL)));
+    }
+
+    private CompletableFuture<Optional<Comparison>> compareWith(int holder, ReplicaStatus own) {
+        return comparer.compare(own, successionOf(own.shard()), holder)
+                .handle((found, unanswered) -> Optional.ofNullable(found));
+    }
+
+    /** A further recovery may have been heard of while the answers came. */
+    private List<Comparison> stillValid(List<Optional<Comparison>> found, List<Integer> due) {
+        List<Integer> unwanted = leftOut().stream()
+                .filter(this::isUnwanted)
+                .map(ReplicaStatus::shard)
+                .filter(due::contains)
+                .toList();
+        return found.stream()
+                .flatMap(Optional::stream)
+                .filter(each -> unwanted.contains(each.shard()) && each.term() == presentTerm(each.shard()))
+                .toList();
+    }
+
+    /**
+     * While one replica is to be kept, the node keeps those too that the cluster has whole, so that a whole cluster can go back to
+     * them. It stops only once it has compared them all, so that one salvage finds everything.
+     */
+    private void decide(List<Comparison> compared, Census census, boolean wholly) {
+        if (stopping) {
+            return;
+        }
+        List<Comparison> toKeep = compared.stream()
+                .filter(each -> each.isLacking() && !consent.covers(each))
+                .toList();
+        List<ReplicaStatus> uncompared = replicas.statuses().stream()
+                .filter(replica -> isLeftOut(replica)
+                        || isBeingGivenUp(catalog, context.self(), replica)
+                        || hasYetToHearOfItsEra(replica))
+                .filter(replica -> compared.stream().noneMatch(each -> each.shard() == replica.shard()))
+                .toList();
+        boolean keepsAll =
+                !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
+        List<Comparison> toDiscard = compared.stream()
+                .filter(each -> each.isLacking() ? consent.covers(each) : !keepsAll)
+                .toList();
+        for (Comparison each : toDiscard) {
+            makeRoom(each.shard());
+            if (wholly) {
+                discard(each.shard());
+            }
+        }
+        if (!toKeep.isEmpty() && uncompared.isEmpty() && toDiscard.isEmpty()) {
+            stopForConsent(compared, toKeep.stream().map(Comparison::shard).toList(), census);
+        }
+    }
+
+    private void stopForConsent(List<Comparison> compared, List<Integer> lacking, Census census) {
+        stopping = true;
+        stop(compared, waits.report(lacking), conflict(lacking, census));
+    }
+
+    /**
+     * Stops the node for a replica whose era ranks above the shard's present one, and which so cannot be set aside. It first compares
+     * what it can, so that the folder can be salvaged.
+     */
+    void stopOverruled(BraidException why) {
+        if (stopping) {
+            return;
+        }
+        stopping = true;
+        List<ReplicaStatus> differing = replicas.statuses().stream()
+                .filter(replica -> replica.shard() != Catalog.SHARD)
+                .filter(replica -> Eras.of(replica.term()) != Eras.of(presentTerm(replica.shard())))
+                .toList();
+        Map<Integer, Comparison> found = new TreeMap<>();
+        differing.stream()
+                .map(ReplicaStatus::shard)
+                .forEach(shard -> found.put(shard, new Comparison(shard, presentTerm(shard), Comparison.UNKNOWN)));
+        List<CompletableFuture<Void>> answers = differing.stream()
+                .flatMap(replica -> othersOf(replica.shard()).stream().map(other -> compareWith(other, replica)))
+                .map(answer -> answer.thenAccept(result -> result.ifPresent(each -> found.put(each.shard(), each))))
+                .toList();
+        var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, Futures.all(answers), List.of())
+                .thenRun(() -> stop(List.copyOf(found.values()), completedFuture(null), why));
+    }
+
+    /** Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. */
+    private void stop(List<Comparison> compared, CompletableFuture<?> reported, BraidException why) {
+        CompletableFuture<Boolean> saved =
+                catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
+        CompletableFuture<Boolean> both =
+                CompletableFuture.allOf(saved, reported).handle((done, refusal) -> true);
+        BraidException unsaved = new BraidException(
+                why.code(),
+                why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
+        var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, both, false)
+                .thenRun(() -> context.loop().fail(saved.getNow(false) ? why : unsaved));
+    }
+
+    private void makeRoom(int shard) {
+        if (replicas.isDiskFull()) {
+            requireNonNull(shards.get(shard)).logs().history().abandonBefore(Long.MAX_VALUE);
+        }
+    }
+
+    private List<ReplicaStatus> leftOut() {
+        return replicas.statuses().stream().filter(this::isLeftOut).toList();
+    }
+
+    private void discard(int shard) {
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
         rejoining = true;
         Holding holding = requireNonNull(catalog.holding(shard));
@@ -298,8 +360,19 @@ final class ReplicaDisposer {
         Succession recorded = Succession.of(catalog, shard);
         long told = heard.getOrDefault(shard, 0L);
         return recorded.steps().isEmpty() && Succession.isLastCounted(catalog, shard, told)
-                ? recorded.then(told, 0, List.of(), List.of())
+                ? recorded.then(told)
                 : recorded;
+    }
+
+    /** Returns whether a recovery of a release up to 0.4.0 has given this replica up. Their records have no time, and name no era. */
+    private boolean hasYetToHearOfItsEra(ReplicaStatus replica) {
+        return presentTerm(replica.shard()) == 0
+                && Eras.of(replica.term()) == 0
+                && catalog.all(Schema.RECOVERY, "").stream()
+                        .anyMatch(each -> each.recovery().shard() == replica.shard()
+                                && replica.shard() != Catalog.SHARD
+                                && each.recovery().millis() == 0
+                                && each.missing().contains(context.self()));
     }
 
     /** An empty replica has nothing to keep, and enters an era by itself. */
@@ -321,108 +394,60 @@ final class ReplicaDisposer {
         return catalog.get(Schema.TAKEOVER, shard) != null;
     }
 
-    /**
-     * Returns whether a replica has a history that no operator chose to give up. Only clocks say that it is the older, so it
-     * yields to nothing but a shard with more voters, and not at all if it may have saved changes since it was left out.
-     */
-    private boolean isRival(ReplicaStatus replica, Census census) {
-        if (consent || !isLeftOut(replica) || isRecoveredFromItsLike(replica)) {
-            return false;
-        }
-        return mayHaveGoneOn(replica)
-                || !(replica.shard() == Catalog.SHARD
-                        || successionOf(replica.shard()).hasGivenUp(replica)
-                        || isOutvoted(replica, census));
-    }
-
-    private boolean mayHaveGoneOn(ReplicaStatus leftOut) {
-        return mayHaveGoneOn(leftOut, true);
-    }
-
-    private boolean mayHaveGoneOn(ReplicaStatus leftOut, boolean withLag) {
-        Succession succession = successionOf(leftOut.shard());
-        long last = lastChangeIn(leftOut);
-        boolean lags = withLag && last > surelyKeptIn(leftOut.shard());
-        return succession.hasEndedUndated(leftOut.term())
-                || succession.wasOutlivedBy(
-                        leftOut.lastTerm(), last, catalog.dates(), term -> lags ? lag.millisAt(term) : 0);
-    }
-
-    /** Returns a stamp up to which every recovery of a shard has kept its changes. Of the catalog, only lost ones are looked at. */
-    private long surelyKeptIn(int shard) {
+    /** Guesses, for a replica that cannot be compared yet, from the safe points of its shard's recoveries. It deletes nothing of that one. */
+    private boolean mayBeLacking(ReplicaStatus leftOut) {
+        int shard = leftOut.shard();
         return shard == Catalog.SHARD
-                ? Stamps.NONE
+                ? !onlyInOwnCatalog().isEmpty()
                 : Catalog.Recovery.concerning(List.of(shard), catalog.recoveries()).stream()
-                        .mapToLong(recovery -> recovery.keptIn(shard))
-                        .min()
-                        .orElse(Stamps.NONE);
+                        .anyMatch(recovery -> recovery.keptIn(shard) < comparer.lastChangeIn(leftOut));
     }
 
-    /** Throws if this node's log of the catalog has a table to keep that the copy lacks. A recovery puts the copy in its place. */
+    /** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
     void requireCatalogDispensable() {
         ReplicaStatus own = replicas.status(Catalog.SHARD);
-        if (consent || own == null || !isLeftOut(own)) {
-            return;
-        }
-        List<String> tables = List.copyOf(leftOutCatalog().tablesOnlyHere().keySet());
-        if (!tables.isEmpty() && (termsBeforeGoingBack.containsKey(Catalog.SHARD) || mayHaveGoneOn(own))) {
+        List<String> lacking = consent.isGiven() || own == null || !isLeftOut(own) ? List.of() : onlyInOwnCatalog();
+        if (!lacking.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    ("Nothing was changed: node %d has a catalog that an earlier recovery has left out, with tables that would"
-                                    + " be lost: %s. To give them up, restart it with an empty file named %s in its data folder. To"
-                                    + " keep them, see 'Two histories' in docs/nodes.md.")
-                            .formatted(context.self(), tables.stream().limit(10).toList(), CONSENT));
+                    ("Nothing was changed: node %d has a catalog that an earlier recovery has left out, and these would be lost: %s."
+                                    + " Stop it, and see 'braid node salvage FOLDER'. To give them up, start it with an empty file named"
+                                    + " %s in its data folder. See 'Two histories' in docs/nodes.md.")
+                            .formatted(
+                                    context.self(), lacking.stream().limit(10).collect(joining("; ")), Consent.FILE));
         }
     }
 
-    /** Returns whether the operator is going back to a replica's history, and has since recovered its shard from a log of that. */
-    private boolean isRecoveredFromItsLike(ReplicaStatus replica) {
-        Succession succession = successionOf(replica.shard());
-        Long before = termsBeforeGoingBack.get(replica.shard());
-        return before != null
-                && before != succession.term()
-                && Eras.isDated(succession.term())
-                && (replica.shard() == Catalog.SHARD
-                        ? leftOutCatalog().tablesOnlyHere().isEmpty()
-                        : succession.hasLastKept(replica.lastTerm()));
+    private List<String> onlyInOwnCatalog() {
+        return new LeftOutCatalog(
+                        requireNonNull(shards.get(Catalog.SHARD)).loggedRegisters(""), catalog.factsAfter(Edition.NONE))
+                .onlyHere();
     }
 
-    /** Any log of the present era shows its voters, also in the moment between two leaders. */
-    private boolean isOutvoted(ReplicaStatus replica, Census census) {
-        int shard = replica.shard();
-        return catalog.replicasOf(shard).stream()
-                .map(node -> census.replica(node, shard))
-                .filter(other -> other != null && Eras.of(other.lastTerm()) == Eras.of(presentTerm(shard)))
-                .anyMatch(other -> requireNonNull(other).members().voters().size()
-                        > replica.members().voters().size());
-    }
-
-    private long lastChangeIn(ReplicaStatus replica) {
-        Shard shard = shards.get(replica.shard());
-        if (shard == null) {
-            return Stamps.NONE;
-        }
-        return shard.id() == Catalog.SHARD ? leftOutCatalog().lastChangeOnlyHere() : shard.lastLoggedChange();
-    }
-
-    private LeftOutCatalog leftOutCatalog() {
-        return new LeftOutCatalog(requireNonNull(shards.get(Catalog.SHARD)), catalog);
-    }
-
-    /** Without a leader, most of the others will do: they may need this node's vote to elect one. */
-    private boolean isHeldInLaterEra(ReplicaStatus replica, Census census) {
-        int shard = replica.shard();
+    /** Returns a node with the shard's present log. Without a leader, most of the others must have it: they may need this node's vote. */
+    private OptionalInt holderInLaterEra(int shard, Census census) {
         long era = Eras.of(presentTerm(shard));
         ReplicaStatus leader = census.leaderOf(shard);
-        List<Integer> others = requireNonNull(catalog.holding(shard)).replicas().stream()
+        if (leader != null) {
+            return Eras.of(leader.term()) == era ? OptionalInt.of(leader.leader()) : OptionalInt.empty();
+        }
+        List<Integer> holders = holdersOf(shard, census);
+        return 2 * holders.size() > othersOf(shard).size() ? OptionalInt.of(holders.get(0)) : OptionalInt.empty();
+    }
+
+    private List<Integer> othersOf(int shard) {
+        return requireNonNull(catalog.holding(shard)).replicas().stream()
                 .filter(node -> node != context.self())
                 .toList();
-        long holders = others.stream()
-                .map(node -> census.replica(node, shard))
-                .filter(Objects::nonNull)
-                .filter(other -> Eras.of(other.lastTerm()) == era)
-                .count();
-        return leader != null ? Eras.of(leader.term()) == era : 2 * holders > others.size();
+    }
+
+    private List<Integer> holdersOf(int shard, Census census) {
+        return othersOf(shard).stream()
+                .filter(node -> {
+                    ReplicaStatus other = census.replica(node, shard);
+                    return other != null && Eras.of(other.lastTerm()) == Eras.of(presentTerm(shard));
+                })
+                .toList();
     }
 
     private boolean isHeldWithout(ReplicaStatus stray, Census census) {
@@ -442,23 +467,19 @@ final class ReplicaDisposer {
                 : isLeftOut(replica);
     }
 
-    private BraidException conflict(List<ReplicaStatus> rivals, Census census) {
-        List<Integer> shards = rivals.stream().map(ReplicaStatus::shard).toList();
-        List<Integer> holders = shards.stream()
+    private BraidException conflict(List<Integer> lacking, Census census) {
+        List<Integer> holders = lacking.stream()
                 .flatMap(shard -> catalog.replicasOf(shard).stream().filter(node -> !hasEndedOn(node, shard, census)))
                 .filter(node -> node != context.self())
                 .distinct()
                 .sorted()
                 .toList();
-        String why = rivals.stream().anyMatch(rival -> mayHaveGoneOn(rival) && !mayHaveGoneOn(rival, false))
-                ? " Its clock was behind the survivor's, so its changes may be later than they are dated."
-                : "";
         return new BraidException(
                 ErrorCode.CONFLICT,
-                ("This node has a history of %s that a forced recovery did not know of, or that may have gone on after it,"
-                                + " and the cluster now has another, on nodes %s. Both may have acknowledged writes, and this"
-                                + " node's is kept.%s To give it up, create an empty file named %s in the data folder and start the node. To go back to it,"
-                                + " see 'Two histories' in docs/nodes.md.")
-                        .formatted(Words.shards(shards), holders, why, CONSENT));
+                ("This node has changes of %s that the cluster lacks since a forced recovery, and that may have been acknowledged."
+                                + " The cluster's history is on nodes %s, and this node's is kept. 'braid node salvage FOLDER' gets the"
+                                + " changes out. To give them up, create an empty file named %s in the data folder and start the"
+                                + " node. See 'Two histories' in docs/nodes.md.")
+                        .formatted(Words.shards(lacking), holders, Consent.FILE));
     }
 }

@@ -39,9 +39,11 @@ final class ShardFinder {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
+    private final ReplicaDisposer disposer;
     private boolean reporting;
 
-    ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor) {
+    ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, ReplicaDisposer disposer) {
+        this.disposer = disposer;
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
@@ -121,7 +123,7 @@ final class ShardFinder {
                         return context.leaders().callOnce(found).thenRun(() -> {});
                     } else if (Ids.mayClash(catalog, own)
                             || (other != null && Eras.of(other.term()) < Eras.of(found.term()))) {
-                        context.loop().fail(conflict(found.instead()));
+                        disposer.stopOverruled(conflict(found.instead()));
                     } else if (other == null && !mayBeAbandoned(found, census)) {
                         return context.leaders().callOnce(found).thenRun(() -> {});
                     }
@@ -148,8 +150,8 @@ final class ShardFinder {
         return new BraidException(
                 ErrorCode.CONFLICT,
                 ("This node has a history of %s from a forced recovery that the cluster has no record of, and nodes %s have"
-                                + " gone on with another. Both may have acknowledged writes, and this node's is kept. To give it"
-                                + " up, give the node an empty data folder.")
+                                + " gone on with another. Both may have acknowledged writes, and this node's is kept."
+                                + " 'braid node salvage FOLDER' gets them out. To give them up, give the node an empty data folder.")
                         .formatted(Words.shards(List.of(named.shard())), named.replicas()));
     }
 
@@ -163,7 +165,7 @@ final class ShardFinder {
         Succession succession = Succession.of(catalog, shard);
         if (Eras.isCounted(found.term()) && succession.lacks(found.term())) {
             // Kafka offsets follow from the list of recoveries, so that stays as the earlier release left it.
-            draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
+            draft.put(Succession.KIND, shard, succession.then(found.term()));
             return;
         }
         LOG.warn("Found shard {} on nodes {}", shard, found.voters());
@@ -171,7 +173,7 @@ final class ShardFinder {
         if (!succession.lacks(found.term())) {
             return;
         }
-        draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
+        draft.put(Succession.KIND, shard, succession.then(found.term()));
         // A shard that has a note of its recovery is held until that is on record again.
         if (!found.note().isOfEra(found.term())) {
             // Nobody knows any longer how much that recovery kept.

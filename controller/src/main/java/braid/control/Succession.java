@@ -5,35 +5,59 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
-import braid.model.Dates;
 import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
 record Succession(List<Step> steps) {
     /** By shard. */
     static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
 
-    private static final Succession NONE = new Succession(List.of());
+    static final Succession NONE = new Succession(List.of());
 
     /**
      * One recovery.
      *
      * @param term a term of its era
      * @param keptTerm the last term of the log that it kept
-     * @param nodes those that it compared or gave up
-     * @param leadMillis by how much stamps {@linkplain Dates led the clocks} then, or 0 if that is not known
+     * @param unusedNodes only release 0.5.0 reads it
+     * @param unusedMillis only release 0.5.0 reads it
+     * @param basis null if it is not known, as for the recoveries of releases up to 0.5.0
      */
-    record Step(long term, long keptTerm, List<Integer> nodes, long leadMillis) {}
+    record Step(
+            long term,
+            long keptTerm,
+            List<Integer> unusedNodes,
+            long unusedMillis,
+            @Nullable Basis basis) {}
+
+    /**
+     * What a recovery began with.
+     *
+     * @param safePoint the kept log is known to have been committed up to this stamp
+     * @param epoch with {@code version}, how far the catalog had come
+     * @param lastTable the highest id of a table in that catalog
+     */
+    record Basis(long safePoint, long epoch, long version, int lastTable) {
+        /** The catalog must have the record of a shard's recovery, and not yet that of its own. */
+        static Basis of(int shard, CatalogCopy catalog) {
+            List<Catalog.Recovery> all = Catalog.Recovery.concerning(List.of(shard), catalog.recoveries());
+            return new Basis(
+                    shard == Catalog.SHARD || all.isEmpty()
+                            ? Stamps.NONE
+                            : all.get(all.size() - 1).keptIn(shard),
+                    catalog.epoch(),
+                    catalog.version(),
+                    catalog.tables().keySet().stream().reduce(0, Math::max));
+        }
+    }
 
     static Succession of(Catalog catalog, int shard) {
         return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
@@ -73,73 +97,65 @@ record Succession(List<Step> steps) {
         return Eras.of(term) != 0 && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
     }
 
+    /** Adds an era of which only a term is known. */
+    Succession then(long term) {
+        return then(term, 0, null);
+    }
+
     /** Adds the era that a takeover has begun. */
     Succession then(long term, Schema.Takeover over, CatalogCopy catalog) {
-        return then(
-                term,
-                over.lastTerm(),
-                over.voters(),
-                over.missing(),
-                catalog.dates().leadMillis());
+        return then(term, over.lastTerm(), Basis.of(over.shard(), catalog));
     }
 
     /** Adds a recovery, unless its era is no later than the present one. */
-    Succession then(long term, long keptTerm, List<Integer> kept, List<Integer> missing) {
-        return then(term, keptTerm, kept, missing, 0);
-    }
-
-    Succession then(long term, long keptTerm, List<Integer> kept, List<Integer> missing, long leadMillis) {
-        Step step = new Step(
-                term, keptTerm, Stream.concat(kept.stream(), missing.stream()).toList(), leadMillis);
+    Succession then(long term, long keptTerm, @Nullable Basis basis) {
+        Step step = new Step(term, keptTerm, List.of(), 0, basis);
         return Eras.of(term) <= Eras.of(Math.max(keptTerm, term()))
                 ? this
                 : new Succession(Stream.concat(steps.stream(), Stream.of(step)).toList());
     }
 
     /**
-     * Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. Its
-     * log took no part in later shifts of the dates.
-     *
-     * @param lagMillis for a term of a recovery, by how much the change's clock may have been behind the survivor's
+     * Returns whether a left-out log's entries after the stamp that it shares with the present one were never committed. That is
+     * proven if a later leader of its own era had committed others in their place before the recovery.
      */
-    boolean wasOutlivedBy(long term, long stamp, Dates dates, LongUnaryOperator lagMillis) {
-        return endOf(term)
-                .filter(step -> Eras.isDated(step.term)
-                        && Stamps.toMillis(stamp) - Math.min(step.leadMillis, dates.leadAt(stamp))
-                                > Eras.begunByMillis(step.term) - lagMillis.applyAsLong(step.term))
-                .isPresent();
+    boolean rulesOutCommitsAfter(long shared, ReplicaStatus leftOut) {
+        long era = Eras.of(term());
+        for (int i = steps.size() - 1; i >= 0; i--) {
+            Step step = steps.get(i);
+            if (Eras.of(step.term) == era) { // The present log descends from the one that this step kept.
+                era = Eras.of(step.keptTerm);
+                if (era == Eras.of(leftOut.lastTerm())) {
+                    return step.basis != null
+                            && step.keptTerm > leftOut.lastTerm()
+                            && shared > Stamps.NONE
+                            && shared >= leftOut.commitStamp()
+                            && shared < step.basis.safePoint;
+                }
+            }
+        }
+        return false;
     }
 
-    /** Returns whether the last recovery kept a log of a term's era that had come at least as far as that term. */
-    boolean hasLastKept(long term) {
-        long kept = steps.get(steps.size() - 1).keptTerm;
-        return kept >= term && Eras.of(kept) == Eras.of(term);
-    }
-
-    /** Returns whether an earlier release has ended a term's era. Nothing says when, so any change may be later. */
-    boolean hasEndedUndated(long term) {
-        return endOf(term).filter(step -> Eras.isCounted(step.term)).isPresent();
+    /** Returns the version from which the catalog was recovered out of an epoch, or {@link Stamps#NONE}. */
+    long versionKeptOf(long epoch) {
+        return steps.stream()
+                .flatMap(step -> Stream.ofNullable(step.basis))
+                .filter(basis -> basis.epoch == epoch)
+                .mapToLong(Basis::version)
+                .min()
+                .orElse(Stamps.NONE);
     }
 
     /**
-     * Returns whether an operator has chosen to do without a replica's log. That is not so if the log comes of a recovery
-     * or a move that the later recoveries knew nothing of.
+     * Returns the id up to which a left-out log means the same tables as the catalog. A recovered catalog makes no table until every
+     * shard has a leader, so it can reuse an id of that log only after the log was left out.
      */
-    boolean hasGivenUp(ReplicaStatus replica) {
+    int lastTableKnownTo(long lastTerm) {
         return steps.stream()
-                .filter(step -> Eras.of(step.term) > Eras.of(replica.lastTerm()))
-                .anyMatch(step ->
-                        hasGivenUp(step, replica.lastTerm(), replica.members().all()));
-    }
-
-    private boolean hasGivenUp(Step step, long lastTerm, Collection<Integer> members) {
-        boolean isCounted = Eras.isCounted(lastTerm);
-        boolean known = !lacks(lastTerm) || (isCounted && Eras.of(lastTerm) == Eras.of(step.keptTerm));
-        return (lastTerm < step.keptTerm && (known || !isCounted))
-                || (known && !Collections.disjoint(step.nodes, members));
-    }
-
-    private Optional<Step> endOf(long term) {
-        return steps.stream().filter(step -> Eras.of(step.term) > Eras.of(term)).findFirst();
+                .filter(step -> lacks(lastTerm) || Eras.of(step.term) > Eras.of(lastTerm))
+                .mapToInt(step -> step.basis == null ? 0 : step.basis.lastTable)
+                .min()
+                .orElse(0);
     }
 }

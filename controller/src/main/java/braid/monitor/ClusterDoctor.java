@@ -11,6 +11,7 @@ import static java.util.stream.Collectors.toList;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Slow;
+import braid.control.ConsentWaits;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
@@ -66,6 +67,11 @@ final class ClusterDoctor {
                     "Accept an admin's token, revoke again each that was revoked since, and then accept *.");
         }
         status.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(ConsentWaits.of(catalog, node.id())))
+                .forEach(wait -> doctor.add(
+                        CRITICAL, Ailment.AWAITS_CONSENT, "node " + wait.node(), wait.cause(), wait.remedy()));
+        status.nodes().stream()
+                .filter(node -> ConsentWaits.of(catalog, node.id()) == null)
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);

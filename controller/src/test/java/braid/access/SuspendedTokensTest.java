@@ -1,10 +1,12 @@
 package braid.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.control.ForcedRecovery;
+import braid.control.LeftOutFolder;
 import braid.host.Disk;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
@@ -169,12 +171,14 @@ final class SuspendedTokensTest {
         start(0);
         world.runFor(Duration.ofSeconds(10));
 
-        assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("history of the catalog"));
+        assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("changes of the catalog"));
+        host(1).restart();
+        assertThat(new LeftOutFolder(host(1).disk(), shard -> true).missingRecords())
+                .containsExactly("revocation of token leaver");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesARecoveryOfTheCatalogFromThoseNodesServeTheToken(boolean goingBack) throws IOException {
+    @Test
+    void norDoesARecoveryOfTheCatalogFromThoseNodesServeTheToken() throws IOException {
         kill(0);
         world.runFor(Duration.ofSeconds(11));
         kill(1, 2);
@@ -192,9 +196,14 @@ final class SuspendedTokensTest {
         start(0);
         world.runUntil(() -> stops.size() == 2);
         kill(0);
-        for (int node : goingBack ? List.of(1, 2) : List.<Integer>of()) {
+        start(1, 2);
+        world.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(
+                        () -> world.await(ForcedRecovery.ofShard(connect(first).admin(), Catalog.SHARD)))
+                .hasMessageContaining("revocation of token leaver");
+        for (int node : List.of(1, 2)) {
             host(node).restart();
-            host(node).disk().create("go-back").close();
+            host(node).disk().create("accept-recovery").close();
         }
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));

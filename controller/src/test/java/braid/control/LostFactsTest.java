@@ -116,7 +116,7 @@ class LostFactsTest {
         cluster.await(admin.dropFeed("lost2"));
         cluster.runFor(6_000);
 
-        recoverFromOldCopy();
+        recoverAndGiveUpWhatWasLost();
         cluster.runFor(6_000);
         createFeed("new");
 
@@ -130,7 +130,7 @@ class LostFactsTest {
         write("stock", "lost");
         long offset = endOffsetOf(lost);
 
-        recoverFromOldCopy();
+        recoverAndGiveUpWhatWasLost();
         Feed stock = cluster.await(admin.createTable("stock", 48, "", 1));
         write("stock", "new");
 
@@ -253,7 +253,20 @@ class LostFactsTest {
         start(1, 2, 3, 4, 5);
     }
 
+    private void recoverAndGiveUpWhatWasLost() {
+        int[] leftOut = cluster.copy(1).replicasOf(Catalog.SHARD).stream()
+                .mapToInt(node -> node)
+                .filter(node -> node != 0)
+                .toArray();
+        cluster.kill(1, 2, 3, 4, 5);
+        recoverOnNodeZero();
+        IntStream.rangeClosed(1, 5).forEach(cluster::start);
+        StoppedNodes.giveUp(cluster, leftOut);
+        cluster.awaitReady();
+    }
+
     private void recoverBesideRunningShards() {
+        IntStream.of(3, 4, 5).forEach(node -> cluster.world.network().cut("db" + node, "client"));
         cluster.kill(1, 2);
         IntStream.of(3, 4, 5)
                 .forEach(node -> List.of("db0", "db1", "db2")

@@ -31,6 +31,9 @@ class TwoHistoriesTest {
         recoverTwice(Duration.ZERO);
 
         cluster.start(2);
+        StoppedNodes.await(cluster, 2);
+        assertThat(salvagedOrders(2)).containsExactlyInAnyOrderElementsOf(keys("given-up"));
+        StoppedNodes.giveUp(cluster, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3);
@@ -63,6 +66,8 @@ class TwoHistoriesTest {
         recoverWithoutTheFounders();
 
         start(0, 1, 2);
+        assertLostKeysAreOn(0, 1, 2);
+        StoppedNodes.giveUp(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
@@ -208,7 +213,7 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aTableFromBeforeTheRecoveryStopsNobodyThoughTheStampsLeadTheClocks() {
+    void alsoIfTheTableIsFromBeforeTheRecoveryAndTheStampsLeadTheClocks() {
         begin(3);
         for (Duration offset : List.of(Duration.ofHours(1), Duration.ZERO)) {
             IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(offset));
@@ -228,14 +233,16 @@ class TwoHistoriesTest {
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
-        cluster.runFor(20_000);
+        StoppedNodes.await(cluster, 1, 2);
 
-        assertThat(cluster.refusals).isEmpty();
+        assertThat(StoppedNodes.salvage(cluster, 1).records())
+                .map(line -> line.replaceAll(" [(].*", ""))
+                .containsExactly("table lost", "table also-lost");
     }
 
     /** They have no replica of the catalog or of the other shards, so no folder may be emptied. */
     @Test
-    void theWayBackForSomeShardsKeepsTheOthers() {
+    void aRecoveryFromTheirLogsKeepsTheirShardsAndTheOthers() {
         begin(6);
         List<Integer> theirs = cluster.node(3).shards().replicas().shards();
         var table = cluster.copy(0).feed("orders").tables().get(0);
@@ -260,26 +267,23 @@ class TwoHistoriesTest {
         cluster.refusals.clear();
 
         // While the other history is still up, they only stop again.
-        for (int node : List.of(3, 4, 5)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "go-back", Bytes.EMPTY);
-            cluster.start(node);
-        }
+        start(3, 4, 5);
         cluster.runFor(20_000);
         assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
         cluster.refusals.clear();
 
         cluster.kill(0, 1, 2);
-        for (int node : List.of(3, 4, 5)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "go-back", Bytes.EMPTY);
-            cluster.start(node);
-        }
+        start(3, 4, 5);
         cluster.runFor(4_000);
         Admin admin = cluster.connect(3).admin();
         cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
         theirs.forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));
         start(0, 1, 2);
+        StoppedNodes.await(cluster, 0, 1, 2);
+        assertThat(salvagedOrders(0))
+                .containsExactlyInAnyOrderElementsOf(
+                        keys("new").stream().filter(isTheirs).toList());
+        StoppedNodes.giveUp(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
@@ -349,7 +353,7 @@ class TwoHistoriesTest {
         cluster.refusals.clear();
         IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ZERO));
         List.of(1, 2).forEach(node -> cluster.host(node).restart());
-        cluster.writeFile(2, "clock-lag", Bytes.utf8("damaged"));
+        cluster.writeFile(2, "left-out", Bytes.utf8("damaged"));
         start(1, 2);
         cluster.runFor(20_000);
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
@@ -366,7 +370,7 @@ class TwoHistoriesTest {
 
     /** A disk that is full at the meeting leaves an empty file, and a catalog that knows of no recovery. */
     @Test
-    void alsoIfTheirDisksHadNoRoomForTheLag() {
+    void alsoIfTheirDisksHadNoRoomAtAnEarlierMeeting() {
         begin(3);
         cluster.kill(0);
         cluster.runFor(11_000);
@@ -384,7 +388,7 @@ class TwoHistoriesTest {
         for (int node : List.of(1, 2)) {
             cluster.host(node).setClockOffset(Duration.ZERO);
             cluster.host(node).restart();
-            cluster.writeFile(node, "clock-lag", Bytes.EMPTY);
+            cluster.writeFile(node, "left-out", Bytes.EMPTY);
             cluster.start(node);
         }
         cluster.runFor(5_000);
@@ -394,74 +398,29 @@ class TwoHistoriesTest {
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
     }
 
-    @Test
-    void aNodeThatHasRejoinedDoesNotCountItsOldLagAtTheNextRecovery() {
+    @ParameterizedTest
+    @ValueSource(ints = {-5, 0, 3600})
+    void changesThatAreOlderThanTheRecoveryAreKeptTooWhateverTheClocksSay(int secondsAhead) {
         begin(3);
-        cluster.kill(1, 2);
-        cluster.runFor(5_000);
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.host(1).setClockOffset(Duration.ofHours(-1));
-        start(1, 2);
-        cluster.world.runUntil(() -> !cluster.host(1).disk().list("clock-lag").isEmpty());
-        assertEveryNodeFollows(0, 1, 2);
-        cluster.host(1).setClockOffset(Duration.ZERO);
-        cluster.runFor(11_000);
-
+        List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofSeconds(secondsAhead)));
         cluster.kill(0);
         cluster.runFor(11_000);
-        cluster.write("orders", "lost", 100);
-        cluster.kill(1, 2);
-        cluster.start(0);
-        cluster.runFor(15_000);
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.host(1).setClockOffset(Duration.ofSeconds(-2));
-        start(1, 2);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-        assertEveryNodeFollows(0, 1, 2);
-    }
-
-    @Test
-    void aClockThatIsBehindStopsNoNodeWhoseLostChangesAreOlderThanTheRecovery() {
-        begin(3);
-        List.of(1, 2).forEach(node -> cluster.host(node).setClockOffset(Duration.ofSeconds(-5)));
-        cluster.kill(0);
-        cluster.runFor(11_000);
-        cluster.write("orders", "lost", 100);
+        List<String> lost = cluster.write("orders", "lost", 100);
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(10_000);
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
-        cluster.runFor(20_000);
+        StoppedNodes.await(cluster, 1, 2);
 
-        assertThat(cluster.refusals).isEmpty();
+        assertThat(salvagedOrders(1)).containsExactlyInAnyOrderElementsOf(lost);
+        StoppedNodes.giveUp(cluster, 1, 2);
         assertEveryNodeFollows(0, 1, 2);
     }
 
     @Test
-    void norDoesAClockThatIsAheadOnAnotherNodeThanTheSurvivor() {
-        begin(3);
-        cluster.kill(0);
-        cluster.runFor(11_000);
-        cluster.write("orders", "lost", 100);
-        cluster.kill(1, 2);
-        cluster.start(0);
-        cluster.runFor(5_000);
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-
-        cluster.host(2).setClockOffset(Duration.ofHours(1));
-        start(2, 1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-        assertEveryNodeFollows(0, 1, 2);
-    }
-
-    @Test
-    void norOneWhoseChangesAreAllBeforeTheSafePoint() {
+    void aSlowClockStopsNoNodeWhoseChangesTheClusterHas() {
         begin(3);
         cluster.kill(1, 2);
         cluster.runFor(5_000);
@@ -488,9 +447,10 @@ class TwoHistoriesTest {
 
         cluster.world.network().heal();
         cluster.runFor(3_000);
-        cluster.awaitStatus(ClusterStatus::healthy);
-
         kept.retainAll(cluster.readAll("orders"));
+        assertLostKeysAreOn(0, 1, 2);
+        StoppedNodes.giveUp(cluster, 0, 1, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
         assertThat(kept).hasSizeBetween(1, 99);
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
     }
@@ -821,5 +781,22 @@ class TwoHistoriesTest {
                     .allMatch(replica -> replica.inTouch()
                             && cluster.copy(node).replicasOf(replica.shard()).contains(node));
         }
+    }
+
+    private void assertLostKeysAreOn(int... nodes) {
+        StoppedNodes.await(cluster, nodes);
+        List<String> lost =
+                keys("first").stream().filter(key -> !kept.contains(key)).toList();
+        IntStream.of(nodes)
+                .forEach(node ->
+                        assertThat(salvagedOrders(node)).isNotEmpty().containsExactlyInAnyOrderElementsOf(lost));
+    }
+
+    private List<String> salvagedOrders(int node) {
+        return StoppedNodes.salvage(cluster, node).keys().getOrDefault("orders", List.of());
+    }
+
+    private static List<String> keys(String prefix) {
+        return IntStream.range(0, 100).mapToObj(i -> prefix + i).toList();
     }
 }

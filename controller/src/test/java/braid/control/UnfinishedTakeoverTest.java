@@ -59,6 +59,7 @@ class UnfinishedTakeoverTest {
         assertThat(write).isNotDone();
 
         cluster.start(5);
+        StoppedNodes.giveUp(cluster, 3, 4);
         cluster.await(write);
         cluster.awaitStatus(ClusterStatus::healthy);
 

@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 was recovered alone, and nodes 0 and 1 went on beside it. The operator then turns to their history. */
 class WayBackTest {
@@ -35,13 +33,10 @@ class WayBackTest {
                 .allMatch(step -> step.lastTerm() != 0 && step.other() == null);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRecoveryOfTheCatalogDeletesNoTableOfTheirs(boolean goingBack) throws IOException {
+    @Test
+    void aRecoveryOfTheCatalogDeletesNoTableOfTheirs() throws IOException {
         fork(this::makeTable);
-        if (goingBack) {
-            leaveFile("go-back", 0, 1);
-        }
+
         restart(0, 1);
 
         assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
@@ -76,10 +71,12 @@ class WayBackTest {
     void theirChangesDoNotPassForThoseOfATableThatAnEarlierReleaseHasMadeSince() throws IOException {
         cluster = TestCluster.unstarted(3);
         cluster.loadDisks("0.4.0-recovered-with-table");
-        restart(0, 1, 2);
+        restart(1, 2);
+        cluster.await(cluster.connect(1).writer().put("orders", "late", "v"));
+        restart(0);
         cluster.world.runUntil(() -> cluster.refusals.size() == 2);
         cluster.kill(0);
-        leaveFile("go-back", 1, 2);
+
         restart(1, 2);
 
         assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(1), 0))).hasMessageContaining("newer tables");
@@ -96,10 +93,13 @@ class WayBackTest {
     }
 
     @Test
-    void goingBackLosesThatRetentionAndSoTrimsNothing() {
+    void aRecoveryOfTheCatalogLosesThatRetentionOnlyByConsentAndThenTrimsNothing() {
         fork(() -> cluster.await(
                 admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
-        leaveFile("go-back", 0, 1);
+        restart(0, 1);
+        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
+                .hasMessageContaining("setting retention = 30d");
+        leaveFile("accept-recovery", 0, 1);
         restart(0, 1);
 
         cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));
@@ -110,13 +110,13 @@ class WayBackTest {
     }
 
     @Test
-    void goingBackKeepsAGroupThatOnlyTheyHave() {
+    void aRecoveryFromTheirLogsKeepsAGroupThatOnlyTheyHave() {
         List<Cursor> theirs = new ArrayList<>();
         fork(() -> {
             theirs.addAll(cluster.await(cluster.connect(0).groups().checkpoints("team", "orders", Start.earliest())));
             cluster.write("orders", "late", 100);
         });
-        leaveFile("go-back", 0, 1);
+
         restart(0, 1);
 
         cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));

@@ -163,6 +163,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         KEYS_PLACED_APART,
         HELD_BACK,
         TOKENS_SUSPENDED,
-        DISK_HUNG
+        DISK_HUNG,
+        AWAITS_CONSENT
     }
 }

@@ -19,9 +19,14 @@ public record ChangeInput(Bytes encoded) {
 
     /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key or in a pinned table, it goes to the partition of that number. */
     static ChangeInput ofRecord(
-            @Nullable Bytes key, int partition, @Nullable Bytes value, List<Header> headers, long timestamp) {
+            @Nullable Bytes key,
+            int partition,
+            @Nullable Bytes value,
+            List<Header> headers,
+            Bytes nullHeaders,
+            long timestamp) {
         ByteWriter out = new ByteWriter();
-        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), Bytes.EMPTY, timestamp);
+        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), nullHeaders, timestamp);
         if (partition >= 0) {
             ChangeFormat.pinRecord(out, 0, partition);
         }

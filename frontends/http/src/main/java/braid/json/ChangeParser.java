@@ -7,6 +7,7 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.Limits;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -45,6 +46,7 @@ public final class ChangeParser {
     private final JsonParser parser;
     private final @Nullable String table;
     private final List<Header> headers = new ArrayList<>();
+    private final ByteWriter nullHeaders = new ByteWriter(0);
     private @Nullable Bytes key;
     private @Nullable Bytes value;
     private @Nullable Long timestamp;
@@ -101,9 +103,12 @@ public final class ChangeParser {
         if (!delete && value == null) {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
+        if (timestamp == null && nullHeaders.size() > 0) {
+            throw invalid("A header's value is null. Only Kafka records, and copies of them, may have such a header.");
+        }
         return timestamp == null
                 ? new ChangeInput(requireNonNull(key), value, headers)
-                : ChangeInput.ofRecord(key, partition, value, headers, timestamp);
+                : ChangeInput.ofRecord(key, partition, value, headers, nullHeaders.view(), timestamp);
     }
 
     private @Nullable String nextName(Set<String> seen) throws IOException {
@@ -147,8 +152,11 @@ public final class ChangeParser {
     }
 
     private void readHeaders() throws IOException {
-        if (!parser.isExpectedStartObjectToken()) {
-            throw invalid("\"headers\" must be an object, like {\"trace\": \"a1\"}.");
+        if (parser.isExpectedStartArrayToken()) {
+            readHeaderPairs();
+            return;
+        } else if (!parser.isExpectedStartObjectToken()) {
+            throw badHeaders();
         }
         Set<String> seen = new HashSet<>();
         for (String name = nextName(seen); name != null; name = nextName(seen)) {
@@ -163,6 +171,29 @@ public final class ChangeParser {
                 readHeader(name);
             }
         }
+    }
+
+    /** Unlike an object, pairs keep the order among all names, and tell a null value from an empty one. */
+    private void readHeaderPairs() throws IOException {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            String name = parser.isExpectedStartArrayToken() ? parser.nextTextValue() : null;
+            if (name == null) {
+                throw badHeaders();
+            } else if (parser.nextToken() == JsonToken.VALUE_NULL) {
+                nullHeaders.writeVarint(headers.size());
+                addHeader(name, Bytes.EMPTY);
+            } else {
+                readHeader(name);
+            }
+            if (parser.nextToken() != JsonToken.END_ARRAY) {
+                throw badHeaders();
+            }
+        }
+    }
+
+    private static BraidException badHeaders() {
+        return invalid(
+                "\"headers\" must be an object, like {\"trace\": \"a1\"}, or pairs, like [[\"trace\", \"a1\"]].");
     }
 
     private void readHeader(String name) throws IOException {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Header;
+import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -20,9 +21,11 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +87,53 @@ public final class ChangeWriter {
         }
         field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
         json.writeEndObject();
+    }
+
+    /**
+     * Writes a change that no reader was given, such that {@link ChangeParser} makes the same bytes of it. Headers that an object cannot
+     * hold exactly, for their order or a null value, become a list of pairs.
+     */
+    public void writeExactly(@Nullable String table, int partition, long sequence, ChangeFormat change)
+            throws IOException {
+        json.writeStartObject();
+        if (table != null) {
+            field(TABLE).writeString(table);
+        }
+        field(PARTITION).writeNumber(partition);
+        field(SEQUENCE).writeNumber(sequence);
+        field(OP).writeString(change.value() == null ? "delete" : "put");
+        writeBytes(KEY, "key_base64", change.hasKey() ? change.key() : null);
+        writeBytes(VALUE, "value_base64", change.value());
+        List<Header> headers = change.headers();
+        if (change.nullHeaders().length() == 0
+                && headers.stream().map(Header::name).distinct().count() == headers.size()) {
+            writeHeaders(headers);
+        } else {
+            writeHeaderPairs(headers, change.nullHeaders());
+        }
+        if (change.hasTimestamp()) {
+            json.writeNumberField("timestamp", change.timestamp());
+        }
+        json.writeEndObject();
+    }
+
+    private void writeHeaderPairs(List<Header> headers, Bytes nullIndexes) throws IOException {
+        Set<Long> nulls = new HashSet<>();
+        for (ByteReader in = nullIndexes.reader(); in.hasRemaining(); ) {
+            nulls.add(in.readVarint());
+        }
+        field(HEADERS).writeStartArray();
+        for (int i = 0; i < headers.size(); i++) {
+            json.writeStartArray();
+            writeHeaderValues(List.of(Bytes.utf8(headers.get(i).name())));
+            if (nulls.contains((long) i)) {
+                json.writeNull();
+            } else {
+                writeHeaderValues(List.of(headers.get(i).value()));
+            }
+            json.writeEndArray();
+        }
+        json.writeEndArray();
     }
 
     /** Returns a time in RFC 3339, with milliseconds. */

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             NodeCommand.Run.class,
             NodeCommand.AcceptMove.class,
+            SalvageCommand.class,
             RetireCommand.SafeToStop.class,
             RetireCommand.Drain.class,
             RetireCommand.Remove.class,

@@ -31,8 +31,6 @@ final class Disaster {
     /** By shard, a stamp that the survivors are sure to have. */
     private final Map<Integer, Long> mustKeep = new HashMap<>();
 
-    private boolean clocksWereWrong;
-
     Disaster(SimCluster cluster, Faults faults, Consumer<String> log) {
         this.cluster = cluster;
         this.world = cluster.world;
@@ -101,7 +99,7 @@ final class Disaster {
 
         lost.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
-        allowForClocks();
+        salvageFor(loss);
         world.network().heal();
         if (random.nextInt(4) == 0) {
             survivor.restart();
@@ -126,7 +124,7 @@ final class Disaster {
         Loss loss = cluster.history.expectForcedRecovery();
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
-        allowForClocks();
+        salvageFor(loss);
         cluster.nodes.stream().filter(node -> node != lost).forEach(SimNode::restart);
         world.runFor(random.nextLong(3_000_000, 4_000_000));
         recover(loss, cluster.pick(voters.stream().filter(node -> node != lost).toList()));
@@ -134,24 +132,12 @@ final class Disaster {
         faults.resume();
     }
 
-    /**
-     * If a clock is behind a stamp, or a node's falls behind the survivor's before they meet, changes that are given up may seem
-     * later than the recovery. Only then may a node stop to keep them.
-     */
-    private void allowForClocks() {
-        long highest = cluster.nodes.stream()
-                .mapToLong(SimNode::highestClockMillis)
-                .max()
-                .orElseThrow();
-        if (cluster.nodes.stream().anyMatch(node -> node.host.loop().wallMicros() / 1000 + 1_000 < highest)) {
-            cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
-            clocksWereWrong = true;
-        } else if (!clocksWereWrong) {
-            cluster.nodes.forEach(node -> node.standByTheLastRecovery(
-                    log,
-                    refusal -> refusal.getMessage().contains("Its clock was behind the survivor's")
-                            && cluster.nodes.stream().anyMatch(node::mayHaveLagged)));
-        }
+    /** A node may stop only for changes that the cluster lacks, which the operator then salvages. */
+    private void salvageFor(Loss loss) {
+        cluster.nodes.forEach(node -> node.standByTheLastRecovery(
+                log,
+                (table, position, change) -> loss.onSalvaged(
+                        cluster.history.identify(change.key(), change.value(), change.headers()), position)));
     }
 
     /** Recovers the shards all at once, or one by one. A survivor may lose power in the midst. */

@@ -3,6 +3,8 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
+import braid.control.LeftOutFolder;
+import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -14,11 +16,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
 final class SimNode {
+    private static final String CONSENT = "accept-recovery";
+
     SimHost host;
     NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
@@ -28,8 +31,7 @@ final class SimNode {
     private final Consumer<Node> onStarted;
     private @Nullable Node node;
     private long highestClockMillis;
-    private long lowestOffsetMillis;
-    private long highestOffsetMillis;
+
     private boolean keptDown;
 
     SimNode(World world, NodeConfig config, Consumer<Node> onStarted) {
@@ -161,14 +163,8 @@ final class SimNode {
 
     void setClockOffset(Duration offset) {
         highestClockMillis = highestClockMillis();
-        lowestOffsetMillis = Math.min(lowestOffsetMillis, offset.toMillis());
-        highestOffsetMillis = Math.max(highestOffsetMillis, offset.toMillis());
-        host.setClockOffset(offset);
-    }
 
-    /** Returns whether the clocks have been so wrong that this node's may have been a second behind another's. */
-    boolean mayHaveLagged(SimNode other) {
-        return other != this && other.highestOffsetMillis - lowestOffsetMillis >= 1_000;
+        host.setClockOffset(offset);
     }
 
     /** Returns the latest time that this node's clock has ever shown. */
@@ -194,37 +190,42 @@ final class SimNode {
 
     /** From now on, whenever the node stops for having another history, does what its message asks to give that up. */
     void standByTheLastRecovery(Consumer<String> log) {
-        standByTheLastRecovery(log, refusal -> true);
+        standByTheLastRecovery(log, (table, position, change) -> {});
     }
 
-    /** The same, but a stop fails the run unless it is allowed at that moment. */
-    void standByTheLastRecovery(Consumer<String> log, Predicate<BraidException> allowed) {
+    /** The same, but first hands over what the folder has. */
+    void standByTheLastRecovery(Consumer<String> log, Salvager salvager) {
         host.onFailure(cause -> {
-            if (!(cause instanceof BraidException refusal)
-                    || refusal.code() != ErrorCode.CONFLICT
-                    || !allowed.test(refusal)) {
+            if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
                 onFailure(cause);
                 return;
             }
             log.accept(name() + " has stopped: " + refusal.getMessage());
-            world.schedule(world.random().nextLong(1_000_000), () -> {
-                if (refusal.getMessage().contains("accept-recovery")) {
-                    consent();
-                } else {
-                    host.disk().wipe();
-                }
-                restart();
-            });
+            if (!refusal.getMessage().contains("The disk is full or stuck")) {
+                world.schedule(0, () -> giveUp(salvager, refusal.getMessage().contains(CONSENT)));
+            }
+            world.schedule(world.random().nextLong(1, 1_000_000), this::startIfDown);
         });
     }
 
-    private void consent() {
+    private void giveUp(Salvager salvager, boolean byConsent) {
         host.restart();
         try {
-            host.disk().create("accept-recovery").close();
-            host.disk().syncFolder();
+            if (byConsent) {
+                salvager.salvage(host.disk());
+                host.disk().create(CONSENT).close();
+                host.disk().syncFolder();
+            } else {
+                salvager.takeAll(new LeftOutFolder(host.disk(), shard -> true));
+            }
+        } catch (Disk.FullException | SimDisk.SyncFailure injected) {
+            // The node will stop again.
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        host.kill();
+        if (!byConsent) {
+            host.disk().wipe();
         }
     }
 

@@ -43,6 +43,7 @@ class ForcedRecoveryTest extends Story {
                 .extracting(Change::valueText)
                 .isEqualTo(later);
 
+        others.forEach(node -> node.standByTheLastRecovery(line -> {}));
         others.forEach(SimNode::restart);
         kept.addAll(later);
         for (int round = 0; round < 5; round++) {
@@ -79,6 +80,7 @@ class ForcedRecoveryTest extends Story {
         survivor.host.disk().setStalled(false);
         world.await(recovered);
         survivor.host.crash();
+        others.forEach(node -> node.standByTheLastRecovery(line -> {}));
         others.forEach(SimNode::restart);
         pass(2);
         survivor.restart();

@@ -22,7 +22,6 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -224,83 +223,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aWriteOfGivenUpNodesIsKeptThoughAWrongClockIsSetRightBeforeTheyMeet() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
-
-        node(2).setClockOffset(Duration.ZERO);
-        node(2).restart();
-        pass(20);
-
-        assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
-        assertThat(stops).as(SYMPTOM).hasSize(2);
-    }
-
-    @ExpectedToFail
-    void aWriteOfGivenUpNodesIsKeptThoughTheSurvivorIsDownWhenTheyMeetItsCluster() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
-        List<SimNode> givenUp = List.of(node(0), node(1));
-        givenUp.forEach(node -> node.host.kill());
-        node(2).restart();
-        cluster.addNode();
-        cluster.addNode();
-        pass(5);
-        var admin = cluster.client(cluster.newHost("operator2")).admin();
-        givenUp.forEach(node -> world.await(admin.drain(node.id())));
-        pass(60);
-        assertThat(world.await(admin.status()).shards())
-                .allSatisfy(shard -> assertThat(shard.replicas()).containsExactlyInAnyOrder(2, 3, 4));
-
-        node(2).host.kill();
-        pass(3);
-        givenUp.forEach(SimNode::restart);
-        pass(20);
-
-        assertThat(stops).as(SYMPTOM).hasSize(2);
-    }
-
-    @ExpectedToFail
-    void aWriteOfGivenUpNodesIsKeptThoughTheirDisksHadNoRoomForAnEmptyFile() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
-        List<SimNode> givenUp = List.of(node(0), node(1));
-        givenUp.forEach(node -> node.host.disk().fill(0));
-        node(2).restart();
-        pass(20);
-        assertThat(stops).hasSize(2);
-
-        stops.clear();
-        node(2).setClockOffset(Duration.ZERO);
-        givenUp.forEach(node -> node.host.disk().makeRoom());
-        givenUp.forEach(SimNode::restart);
-        pass(20);
-
-        assertThat(stops).as(SYMPTOM).hasSize(2);
-    }
-
-    @ExpectedToFail
-    void nodesThatLostNothingRejoinThoughTheirClocksAreBehind() {
-        start(3, 2, 20, 1);
-        world.await(cluster.operator.writer().put("orders", "key", "value"));
-        pass(4);
-        cluster.nodes.forEach(node -> node.host.crash());
-        node(2).restart();
-        pass(5);
-        world.await(
-                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
-        assertThat(read(ReadOptions.feed("changes").untilNow())).hasSize(1);
-
-        List<Throwable> stops = new ArrayList<>();
-        for (SimNode node : List.of(node(0), node(1))) {
-            node.host.onFailure(stops::add);
-            node.setClockOffset(Duration.ofHours(-1));
-            node.restart();
-        }
-        pass(20);
-
-        assertThat(stops).allSatisfy(why -> assertThat(why).hasMessageContaining("Its clock was behind"));
-        assertThat(stops).as(SYMPTOM).isEmpty();
-    }
-
-    @ExpectedToFail
     void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
         start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
         cluster.createTable("quiet", 20, "");
@@ -326,6 +248,7 @@ class KnownIssuesTest extends Story {
         node(2).host.kill();
         world.await(cluster.operator.writer().put("orders", "key", "value"));
         node(0).host.kill();
+        node(1).standByTheLastRecovery(line -> {});
         node(1).host.pause();
         world.schedule(10_000_000, node(1).host::resume);
         node(2).restart();
@@ -358,27 +281,6 @@ class KnownIssuesTest extends Story {
         await(forced::isDone);
 
         assertThat(forced).as(SYMPTOM).isCompletedExceptionally();
-    }
-
-    /** Leaves the survivor, node 2, down. Returns the list that gets the errors with which the others stop. */
-    private List<Throwable> writeAfterARecoveryThatIsDatedAhead() {
-        start(3, 2, 20, 1);
-        node(2).host.kill();
-        pass(11);
-        List<SimNode> givenUp = List.of(node(0), node(1));
-        givenUp.forEach(node -> node.host.kill());
-        node(2).setClockOffset(Duration.ofHours(1));
-        node(2).restart();
-        pass(5);
-        world.await(
-                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
-        node(2).host.kill();
-        givenUp.forEach(SimNode::restart);
-        pass(5);
-        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "late", "value"));
-        List<Throwable> stops = new ArrayList<>();
-        givenUp.forEach(node -> node.host.onFailure(stops::add));
-        return stops;
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {

@@ -57,6 +57,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         if (!scene.awaitAnswers(Run.PATIENCE)) {
             scene.trouble("loss", "writes still wait after the recovery, while node " + dead + " is dead");
         }
+        bringBack(dead);
         faults.heal();
         end(false, from, from, until, commanded);
         recordSpared(Set.of());
@@ -128,12 +129,20 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
                 Scene.sleep(random.nextInt(GAP_MILLIS));
             }
         }
-        cluster.wipeDisk(peers.get(random.nextInt(2)));
+        int emptied = random.nextInt(2);
+        cluster.wipeDisk(peers.get(emptied));
+        bringBack(peers.get(1 - emptied));
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
         end(false, from, from, until, commanded);
         recordSpared(recovered);
         return began;
+    }
+
+    private void bringBack(int node) {
+        if (LeftOutNodes.bringBack(cluster, node)) {
+            scene.step("node " + node + " has stopped to keep what was lost, and is told to give it up");
+        }
     }
 
     private void recordSpared(Set<Integer> recovered) {

@@ -9,7 +9,6 @@ import braid.client.BraidClient;
 import braid.local.LocalCluster;
 import braid.protocol.AdminProtocol.ShardStatus;
 import java.io.IOException;
-import java.util.List;
 import java.util.Random;
 
 /**
@@ -48,7 +47,11 @@ record Recovery(Recorder recorder, LocalCluster cluster) {
             boolean suspended = Scene.await(Probe.TIMEOUT, () -> SuspendedTokens.acceptIn(cluster));
             expect("whether tokens are suspended", "true", String.valueOf(suspended));
             client.await(client.writer().put(TABLE, "alone", ""));
-            List.of(emptied, stale).forEach(cluster::start);
+            cluster.start(emptied);
+            expect(
+                    "whether the node with the lost change waits for consent",
+                    "true",
+                    String.valueOf(LeftOutNodes.bringBack(cluster, stale)));
             cluster.awaitReady();
             client.await(client.writer().put(TABLE, "together", ""));
         }

@@ -185,6 +185,7 @@ public final class History {
         verifyPartitions(saved);
         if (loss != null) {
             loss.verifyWritersWereTold(writes);
+            loss.verifySalvage(writes);
         }
         Map<View, List<Write>> views = new HashMap<>();
         for (Reading reading : readings) {

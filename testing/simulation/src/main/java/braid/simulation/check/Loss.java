@@ -2,10 +2,14 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 
+import braid.model.Position;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,6 +25,7 @@ public final class Loss {
     private final Map<Integer, Long> logEndByShard = new TreeMap<>();
     private final Map<Integer, Long> answeredAtByShard = new TreeMap<>();
     private final List<Notice> notices = new ArrayList<>();
+    private final Map<Write, Set<Position>> salvaged = new HashMap<>();
     private long endedAt = Write.NEVER;
     private long lastShardAt;
     private boolean traceless;
@@ -59,6 +64,26 @@ public final class Loss {
     /** A writer has been told that the shard of a write has lost some of its earlier ones. */
     public void onWriterTold(Write write) {
         notices.add(new Notice(write.writer, write.shard(), history.now()));
+    }
+
+    /** An operator has got a write out of the folder of a node that a recovery had left out. */
+    public void onSalvaged(Write write, Position position) {
+        salvaged.computeIfAbsent(write, first -> new HashSet<>()).add(position);
+    }
+
+    /** All nodes have returned, so what forced recoveries took was there to be salvaged, and nothing else was. */
+    void verifySalvage(List<Write> writes) {
+        for (Write write : isRestore() ? List.<Write>of() : writes) {
+            Set<Position> found = salvaged.getOrDefault(write, Set.of());
+            require(
+                    !write.lost || !write.isAcknowledged() || !found.isEmpty(),
+                    "An acknowledged write was deleted without a chance to salvage it",
+                    write);
+            require(
+                    write.position == null || !found.contains(write.position),
+                    "A write was salvaged that the cluster has",
+                    write);
+        }
     }
 
     boolean isRestore() {

@@ -1,0 +1,67 @@
+package braid.control;
+
+import braid.host.Disk;
+import braid.host.Host;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator's permission to delete what only this node has. It is an empty file, and counts for one start. If the node has stopped
+ * for want of it, it covers only the {@link Comparison}s of that stop, which are what the operator could salvage.
+ */
+final class Consent {
+    static final String FILE = "accept-recovery";
+
+    private final Host host;
+    private Map<Integer, Comparison> shown;
+    private boolean given;
+
+    /** Takes the file. Blocks. */
+    Consent(Host host) {
+        this.host = host;
+        Disk disk = host.disk();
+        shown = Comparison.load(disk);
+        try {
+            given = disk.list(FILE).contains(FILE);
+            if (given) {
+                disk.delete(FILE);
+                disk.syncFolder();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean isGiven() {
+        return given;
+    }
+
+    /** Returns whether it has been asked for or given, and has not {@linkplain #end ended}. */
+    boolean isOpen() {
+        return given || !shown.isEmpty();
+    }
+
+    boolean covers(Comparison now) {
+        Comparison then = shown.get(now.shard());
+        return given
+                && (shown.isEmpty()
+                        || (then != null
+                                && then.keptThrough() != Comparison.UNKNOWN
+                                && then.keptThrough() <= now.keptThrough()));
+    }
+
+    /** Saves what a consent at the next start will be about. Yields false if there was no room. */
+    CompletableFuture<Boolean> askFor(List<Comparison> comparisons) {
+        return host.worker("catalog").submit(() -> Comparison.save(host.disk(), comparisons));
+    }
+
+    /** The node has rejoined, so a later recovery needs a new consent. */
+    void end() {
+        given = false;
+        shown = Map.of();
+        var unused = askFor(List.of());
+    }
+}

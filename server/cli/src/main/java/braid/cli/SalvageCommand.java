@@ -1,0 +1,125 @@
+package braid.cli;
+
+import braid.control.LeftOutFolder;
+import braid.control.LeftOutFolder.MissingChanges;
+import braid.host.real.FileDisk;
+import braid.json.ChangeWriter;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.PartitionIds;
+import braid.model.Run;
+import braid.wire.ByteReader;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "salvage",
+        description = {
+            "Show what a stopped node has that the cluster lacks since a forced recovery.",
+            "With --table, print that table's missing changes for 'braid put --file'. It needs no cluster, and changes nothing."
+        },
+        footer = {
+            "  braid node salvage /var/lib/braid",
+            "  braid node salvage /var/lib/braid --table orders > orders.jsonl"
+        })
+final class SalvageCommand extends BraidCommand {
+    private record Missing(List<MissingChanges> changes, List<String> catalog, List<Integer> uncompared) {}
+
+    @Parameters(paramLabel = "FOLDER", description = "The stopped node's data folder.")
+    @SuppressWarnings("NullAway.Init") // Picocli sets it.
+    Path folder;
+
+    @Option(names = "--table", paramLabel = "TABLE", description = "Print this table's missing changes, one a line.")
+    @Nullable
+    String table;
+
+    @Option(names = "--shards", split = ",", paramLabel = "SHARD", description = "Only these shards. Default: all.")
+    List<Integer> shards = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+        if (!Files.isReadable(folder.resolve("catalog"))) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    folder + " is no data folder of a node that has joined a cluster, or this user cannot read it.");
+        }
+        try (FileDisk disk = new FileDisk(folder)) {
+            LeftOutFolder found = new LeftOutFolder(disk, shard -> shards.isEmpty() || shards.contains(shard));
+            List<Integer> absent = shards.stream()
+                    .filter(shard -> !found.shards().contains(shard))
+                    .toList();
+            if (!absent.isEmpty()) {
+                throw invalid("The folder has no shard %d. It has these: %s.".formatted(absent.get(0), found.shards()));
+            }
+            if (table == null) {
+                summarize(found);
+            } else {
+                export(found, table);
+            }
+        }
+        return 0;
+    }
+
+    private void summarize(LeftOutFolder found) throws IOException {
+        Missing missing = new Missing(found.count(), found.missingRecords(), found.uncompared());
+        List<String> parts = new ArrayList<>();
+        if (!missing.changes.isEmpty()) {
+            List<List<Object>> rows = new ArrayList<>();
+            missing.changes.forEach(shard -> shard.tables()
+                    .forEach((name, count) ->
+                            rows.add(List.of(shard.shard(), shard.lastTerm(), shard.lastIndex(), name, count))));
+            parts.add("The cluster lacks these changes. Print a table's with --table.");
+            parts.add(Output.table(List.of("SHARD", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES"), rows));
+        }
+        if (!missing.catalog.isEmpty()) {
+            parts.add("The cluster's catalog lacks these. Repeat the commands that made them.\n  "
+                    + String.join("\n  ", missing.catalog));
+        }
+        if (!parts.isEmpty() || missing.uncompared.isEmpty()) {
+            output().print(
+                            missing,
+                            parts.isEmpty()
+                                    ? "The folder has nothing that the cluster is known to lack. If its node has not met the cluster since the recovery, start it first."
+                                    : String.join("\n\n", parts));
+        }
+        if (!missing.uncompared.isEmpty()) {
+            throw found.notCompared();
+        }
+    }
+
+    private void export(LeftOutFolder found, String name) throws IOException {
+        PrintStream out = terminal().out();
+        ChangeWriter writer = new ChangeWriter(out);
+        found.read(name, run -> print(writer, name.startsWith(LeftOutFolder.UNNAMED) ? null : name, run));
+        writer.generator().flush();
+        if (out.checkError()) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "The changes could not all be printed. Check that the output has room, and run the command again.");
+        }
+    }
+
+    private static void print(ChangeWriter writer, @Nullable String table, Run run) {
+        ChangeFormat change = new ChangeFormat();
+        ByteReader in = run.changes().reader();
+        try {
+            for (int i = 0; i < run.count(); i++) {
+                change.read(in);
+                writer.writeExactly(table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change);
+                writer.generator().writeRaw('\n');
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

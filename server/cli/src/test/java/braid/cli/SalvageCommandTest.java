@@ -1,0 +1,182 @@
+package braid.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.ErrorCode;
+import braid.model.Header;
+import braid.wire.Bytes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SalvageCommandTest {
+    private static final int WRITES = 3_000;
+
+    /** Follows the manual on real nodes. What a Kafka consumer gets in the end is what it got before the loss. */
+    @Test
+    void changesThatARecoveryLostComeBackAsTheyWere(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.servers());
+            List<String> tables = List.of("orders", "clicks");
+            shell.run("table", "create", "orders", "--partitions", 4, "--streams", 2)
+                    .succeeded();
+            shell.run("put", "orders", "kept", "1").succeeded();
+            shell.run("node", "salvage", cluster.dataDir(0)).failedWith(ErrorCode.FOLDER_IN_USE);
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.awaitReady(); // A restarted node is ready only once it has every log.
+            cluster.kill(2);
+            assertThat(shell.run("node", "salvage", cluster.dataDir(2)).succeeded())
+                    .contains("has nothing");
+
+            shell.run("table", "create", "clicks", "--partitions", 4, "--streams", 2)
+                    .succeeded();
+            shell.run("feed", "create", "both", "--tables", "orders,clicks").succeeded();
+            shell.run("cluster", "set", "--retention", "30d").succeeded();
+            writeWithTheLibrary(cluster);
+            for (String table : tables) {
+                produce(cluster, table);
+            }
+            var before = tables.stream().map(table -> consume(cluster, table)).toList();
+            cluster.kill(0);
+            cluster.kill(1);
+            cluster.start(2);
+            try (BraidClient client =
+                    BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
+                client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
+            }
+            for (int node : List.of(0, 1)) {
+                cluster.start(node);
+                awaitEnd(cluster, node);
+                assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
+            }
+
+            Path data = cluster.dataDir(0);
+            assertThat(shell.run("node", "salvage", data).succeeded())
+                    .contains(
+                            "table clicks (#2): 4 partitions, 2 streams",
+                            "feed both: tables [orders, clicks]",
+                            "setting retention = 30d");
+            shell.run("node", "salvage", data, "--table", "order").failedWith(ErrorCode.NOT_FOUND, "'order'");
+            shell.run("node", "salvage", data, "--shards", 99).failedWith(ErrorCode.INVALID_ARGUMENT, "no shard 99");
+            shell.run("table", "create", "clicks", "--partitions", 4, "--streams", 2)
+                    .succeeded();
+            for (String table : tables) {
+                Path file = folder.resolve(table + ".jsonl");
+                Files.writeString(
+                        file,
+                        shell.run("node", "salvage", data, "--table", table).succeeded());
+                shell.run("put", table, "--file", file).succeeded();
+            }
+            for (int node : List.of(0, 1)) {
+                Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
+                cluster.start(node);
+            }
+            cluster.awaitReady();
+
+            assertThat(before.get(0).values().stream().mapToInt(List::size).sum())
+                    .isGreaterThan(WRITES);
+            assertThat(tables.stream().map(table -> consume(cluster, table)).toList())
+                    .isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aPathThatIsNoDataFolderIsRefusedAndNotMade(@TempDir Path folder) {
+        new Shell("").run("node", "salvage", folder.resolve("typo")).failedWith(ErrorCode.NOT_FOUND, "no data folder");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    /** Writes so much that some of it is in history files, and some only in the journal. */
+    private static void writeWithTheLibrary(LocalCluster cluster) {
+        Random random = new Random(1);
+        try (BraidClient client =
+                BraidClient.builder().servers(List.of(cluster.address(0))).build()) {
+            IntStream.range(0, WRITES)
+                    .mapToObj(i -> {
+                        byte[] value = new byte[random.nextInt(6_000)];
+                        random.nextBytes(value);
+                        Bytes key = Bytes.of(new byte[] {(byte) random.nextInt()});
+                        List<Header> headers = List.of(
+                                new Header("a", key), new Header("b", Bytes.EMPTY), new Header("a", Bytes.utf8("é\n")));
+                        return client.writer()
+                                .write("orders", key, i % 7 == 0 ? null : Bytes.of(value), headers.subList(0, i % 4));
+                    })
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    private static void produce(LocalCluster cluster, String topic) throws Exception {
+        Map<String, Object> settings = Map.of("bootstrap.servers", cluster.kafkaAddress(0));
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int i = 0; i < 12; i++) {
+                byte[] key = i % 3 == 0 ? null : new byte[i % 3 - 1];
+                var record = new ProducerRecord<>(
+                        topic,
+                        key == null ? Integer.valueOf(i % 2) : null,
+                        1_000L + i,
+                        key,
+                        i % 4 == 0 ? null : ("v" + i).getBytes(UTF_8));
+                record.headers().add("none", null).add("empty", new byte[0]);
+                producer.send(record).get();
+            }
+        }
+    }
+
+    /** Returns the records by Kafka partition and key. A change of the library has the time of its saving, which is left out. */
+    private static Map<String, List<String>> consume(LocalCluster cluster, String topic) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", cluster.kafkaAddress(0));
+        Map<String, List<String>> records = new TreeMap<>();
+        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            var partitions = consumer.partitionsFor(topic).stream()
+                    .map(each -> new TopicPartition(topic, each.partition()))
+                    .toList();
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            var ends = consumer.endOffsets(partitions);
+            while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> records.computeIfAbsent(
+                                        record.partition() + Arrays.toString(record.key()), first -> new ArrayList<>())
+                                .add("%s %s %s %d"
+                                        .formatted(
+                                                Arrays.toString(record.key()),
+                                                Arrays.hashCode(record.value()),
+                                                Arrays.toString(record.headers().toArray()),
+                                                Math.min(record.timestamp(), 2_000))));
+            }
+        }
+        return records;
+    }
+
+    private static void awaitEnd(LocalCluster cluster, int node) throws Exception {
+        for (ProcessHandle process : cluster.pid(node).stream()
+                .boxed()
+                .flatMap(pid -> ProcessHandle.of(pid).stream())
+                .toList()) {
+            process.onExit().get(1, TimeUnit.MINUTES);
+        }
+    }
+}

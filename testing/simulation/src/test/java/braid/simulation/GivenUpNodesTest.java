@@ -1,0 +1,108 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Wrong clocks neither make the nodes that a forced recovery gave up delete a write, nor stop them needlessly. */
+final class GivenUpNodesTest extends Story {
+    @Test
+    void aWriteOfGivenUpNodesIsKeptThoughAWrongClockIsSetRightBeforeTheyMeet() {
+        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+
+        node(2).setClockOffset(Duration.ZERO);
+        node(2).restart();
+        pass(20);
+
+        assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
+        assertThat(stops).hasSize(2);
+    }
+
+    @Test
+    void aWriteOfGivenUpNodesIsKeptThoughTheSurvivorIsDownWhenTheyMeetItsCluster() {
+        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+        List<SimNode> givenUp = List.of(node(0), node(1));
+        givenUp.forEach(node -> node.host.kill());
+        node(2).restart();
+        cluster.addNode();
+        cluster.addNode();
+        pass(5);
+        var admin = cluster.client(cluster.newHost("operator2")).admin();
+        givenUp.forEach(node -> world.await(admin.drain(node.id())));
+        pass(60);
+        assertThat(world.await(admin.status()).shards())
+                .allSatisfy(shard -> assertThat(shard.replicas()).containsExactlyInAnyOrder(2, 3, 4));
+
+        node(2).host.kill();
+        pass(3);
+        givenUp.forEach(SimNode::restart);
+        pass(20);
+
+        assertThat(stops).hasSize(2);
+    }
+
+    @Test
+    void aWriteOfGivenUpNodesIsKeptThoughTheirDisksHadNoRoomForAnEmptyFile() {
+        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+        List<SimNode> givenUp = List.of(node(0), node(1));
+        givenUp.forEach(node -> node.host.disk().fill(0));
+        node(2).restart();
+        pass(20);
+        assertThat(stops).hasSize(2);
+
+        stops.clear();
+        node(2).setClockOffset(Duration.ZERO);
+        givenUp.forEach(node -> node.host.disk().makeRoom());
+        givenUp.forEach(SimNode::restart);
+        pass(20);
+
+        assertThat(stops).hasSize(2);
+    }
+
+    @Test
+    void nodesThatLostNothingRejoinThoughTheirClocksAreBehind() {
+        start(3, 2, 20, 1);
+        world.await(cluster.operator.writer().put("orders", "key", "value"));
+        pass(4);
+        cluster.nodes.forEach(node -> node.host.crash());
+        node(2).restart();
+        pass(5);
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
+        assertThat(read(ReadOptions.feed("changes").untilNow())).hasSize(1);
+
+        List<Throwable> stops = new ArrayList<>();
+        for (SimNode node : List.of(node(0), node(1))) {
+            node.host.onFailure(stops::add);
+            node.setClockOffset(Duration.ofHours(-1));
+            node.restart();
+        }
+        pass(20);
+
+        assertThat(stops).isEmpty();
+    }
+
+    private List<Throwable> writeAfterARecoveryThatIsDatedAhead() {
+        start(3, 2, 20, 1);
+        node(2).host.kill();
+        pass(11);
+        List<SimNode> givenUp = List.of(node(0), node(1));
+        givenUp.forEach(node -> node.host.kill());
+        node(2).setClockOffset(Duration.ofHours(1));
+        node(2).restart();
+        pass(5);
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
+        node(2).host.kill();
+        givenUp.forEach(SimNode::restart);
+        pass(5);
+        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "late", "value"));
+        List<Throwable> stops = new ArrayList<>();
+        givenUp.forEach(node -> node.host.onFailure(stops::add));
+        return stops;
+    }
+}
