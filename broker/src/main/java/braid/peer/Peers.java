@@ -141,7 +141,7 @@ public final class Peers {
     }
 
     /** Returns the other nodes in use that answer. */
-    List<Integer> answering() {
+    public List<Integer> answering() {
         return nodesWhere(peer -> peer.link != null && peer.link.answers());
     }
 

@@ -38,6 +38,7 @@ final class Spreader {
     private static final long CUT_OFF_PAUSE_MICROS = 400_000;
 
     private static final long LEADING_MICROS = 100_000;
+    private static final int NEIGHBOURS_AT_ONCE = 3;
 
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -49,6 +50,7 @@ final class Spreader {
     private Map<Integer, Link> earlierPollers = Map.of();
     private boolean catchingUp;
     private int parent = NONE;
+    private int neighboursAsked;
     private boolean current;
     private boolean leading;
     private long pauseMicros = FIRST_PAUSE_MICROS;
@@ -260,8 +262,24 @@ final class Spreader {
             current = false;
             answerHeldPolls();
         }
+        if (!current) {
+            askNeighbours();
+        }
         context.loop().schedule(pauseMicros, this::findParent);
         pauseMicros = Math.min(2 * pauseMicros, LAST_PAUSE_MICROS);
+    }
+
+    /**
+     * A node that is cut from its parents may still lead shards, so it takes the news from a few nodes that it does reach, in turn. They
+     * do not become its parents, or two nodes could keep each other current for ever.
+     */
+    private void askNeighbours() {
+        if (!parents().stream().allMatch(context.peers()::isReachable)) {
+            List<Integer> others = context.peers().answering();
+            for (int i = 0; i < Math.min(NEIGHBOURS_AT_ONCE, others.size()); i++) {
+                compareWith(others.get(Math.floorMod(neighboursAsked++, others.size())));
+            }
+        }
     }
 
     /** Nodes join a new cluster in any order. In the tree of those that have, each join would give many a new parent. */
