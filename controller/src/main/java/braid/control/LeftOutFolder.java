@@ -162,7 +162,7 @@ public final class LeftOutFolder {
     private Named name(int id, boolean idIsCertain, boolean leftOut) {
         Feed present = presentTables.get(id);
         Feed own = ownTables.get(id);
-        if (present != null && (own != null && leftOut ? own.identity() == present.identity() : idIsCertain)) {
+        if (present != null && ((own != null && leftOut) ? own.identity() == present.identity() : idIsCertain)) {
             return new Named(id, present.name(), true);
         }
         if (own != null) {
