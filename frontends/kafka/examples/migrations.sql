@@ -2,6 +2,9 @@
 -- This file also gives each table REPLICA IDENTITY FULL, without which an update lacks the large columns that it did not change.
 create schema braid;
 
+-- This stays empty. The connector's settings give it one row in each snapshot that has the whole database.
+create table braid.snapshot (whole boolean primary key);
+
 create view braid.lacking_identity as
     select t.oid as id from pg_class t join pg_namespace n on n.oid = relnamespace
     where relkind = 'r' and relreplident <> 'f' and relpersistence <> 't' and nspname not in ('pg_catalog', 'information_schema');

@@ -1,19 +1,22 @@
-"""replica.py SERVERS FILE TOPIC...: keeps the rows of Debezium's topics in an SQLite file."""
+"""replica.py SERVERS FILE TOPIC... [--allow=TOPIC.COLUMN]...: keeps the rows of Debezium's topics in an SQLite file."""
 import atexit, base64, json, re, sqlite3, sys
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
-servers, file, *topics = sys.argv[1:]
+servers, file, *topics = [word for word in sys.argv[1:] if not word.startswith("--allow=")]
 notifications = {topic.rsplit(".", 2)[0] + ".notifications" for topic in topics}
 db = sqlite3.connect(file)
 db.executescript("""
     create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
     create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
     create table if not exists noticed (topic primary key);
-    create table if not exists unscanned (topic primary key);
+    create table if not exists snapshots (prefix primary key, started, whole default 0);
+    create table if not exists scans (topic primary key, prefix, emptied);
+    create table if not exists signalled (topic, started, ended);
     create table if not exists gone (topic primary key, since);
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
-if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
-    db.execute("alter table rows add sent default 0")
+for table, column in ("rows", "sent"), ("topics", "run"), ("topics", "begun"):
+    if not db.execute("select 1 from pragma_table_info(?) where name = ?", (table, column)).fetchone():
+        db.execute(f"alter table {table} add {column} default 0")
 followed = dict(db.execute("select topic, columns is not null or emptied from topics"))
 added = set(topics) - set(followed)
 if not any(followed.values()):
@@ -33,10 +36,15 @@ def topic_of(prefix, table):
 def apply(topic, key, event, headers):
     op, lsn = event["op"], event["source"]["lsn"]
     write = (topic, key, event["source"]["txId"])
-    columns, snapshot, emptied = db.execute(
-        "select columns, snapshot, emptied from topics where topic = ?", (topic,)).fetchone()
+    columns, snapshot, emptied, last_run = db.execute(
+        "select columns, snapshot, emptied, run from topics where topic = ?", (topic,)).fetchone()
     if event["ts_ms"] < emptied:
         return
+    run = headers["__debezium.context.runId"]
+    if run != last_run:
+        db.execute("update topics set run = ? where topic = ?", (run, topic))
+    # The connector takes its own snapshot at the start of a run, before any commit. Any other was asked for by a signal.
+    signalled = op == "r" and (lsn is None or json.loads(event["source"]["sequence"])[0] or (run == last_run and lsn != snapshot))
     if db.execute("select 1 from gone where topic = ? and since > ?", (topic, event["ts_ms"])).fetchone():
         stop_as_gone(topic)
     elif headers["braid.partition"] != b"0":
@@ -45,6 +53,9 @@ def apply(topic, key, event, headers):
         db.execute("delete from rows where topic = ?", (topic,))
     elif key is None:
         sys.exit(f"{topic} has no primary key, so a replayed row cannot be told from a new one.")
+    elif signalled:  # It may have only some rows, and is ahead of the changes. A whole copy needs nothing of it.
+        if snapshot is None and not emptied and not db.execute("select 1 from rows where topic = ? and key = ?", (topic, key)).fetchone():
+            sys.exit(f"A signalled snapshot has a row of {topic} that the copy lacks, and no whole one has had that table. Take a new snapshot.")
     elif op == "u" and event["before"] is None:
         sys.exit(f"{topic} lacks REPLICA IDENTITY FULL, so its large columns may be missing.")
     elif op == "d" and db.execute("select 1 from doubled where (topic, key, txid) = (?, ?, ?)", write).fetchone():
@@ -55,8 +66,8 @@ def apply(topic, key, event, headers):
         stop_at_nested_arrays(topic, key, event["after"])
         shape = json.dumps([sorted(json.loads(key)), sorted(event["after"])])
         if op == "r" and lsn != snapshot:  # A new snapshot brings all the rows that there are.
-            db.execute("delete from rows where topic = ? and lsn != ?", (topic, lsn))
-            db.execute("update topics set columns = ?, snapshot = ? where topic = ?", (shape, lsn, topic))
+            db.execute("delete from rows where topic = ?", (topic,))
+            db.execute("update topics set columns = ?, snapshot = ?, begun = ? where topic = ?", (shape, lsn, event["ts_ms"], topic))
         elif columns is None:
             db.execute("update topics set columns = ? where topic = ?", (shape, topic))
         elif columns != shape:
@@ -83,6 +94,8 @@ def stop_at_two_rows(topic, key):
 
 
 def stop_at_migration(prefix, logged, message):
+    kind, _, column = logged["prefix"].partition(" ")
+    topic = topic_of(prefix, base64.b64decode(logged["content"]).decode(errors="replace"))
     why = {"braid": "is gone, or now has other columns or values",
            "braid.view": "is a view or a foreign table, whose rows PostgreSQL does not send. Leave it out",
            "braid.shared": "is the topic of several tables, whose names differ only in what a topic's cannot have. Rename them",
@@ -91,53 +104,69 @@ def stop_at_migration(prefix, logged, message):
            "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. Set that",
            "braid.type": "has a column that Debezium cannot follow: an array of interval, money, name, point, refcursor, varbit or xml, "
                          "an int2vector, an oidvector, or a regclass or its like. Give it another type",
+           "braid.inexact": f"has the column {column}, and Debezium sends neither an array's bounds nor the offset of a timetz. "
+                            f"To copy it without them, just add --allow={topic}.{column}. Otherwise give it another type",
            "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
-    topic = topic_of(prefix, base64.b64decode(logged["content"]).decode()) if logged["prefix"] in why else None
-    if topic:
+    if kind in why and f"--allow={topic}.{column}" not in sys.argv:
         db.execute("replace into noticed values (?)", (topic,))
-    if topic in topics:
-        db.commit()
-        # A seek moves a group only where it has an offset, and must get it past this message.
-        consumer.commit(offsets=[TopicPartition(message.topic(), message.partition(), message.offset())], asynchronous=False)
-        sys.exit(f"{topic} {why[logged['prefix']]}. Take a new snapshot.")
+        if topic in topics:
+            db.commit()
+            # A seek moves a group only where it has an offset, and must get it past this message.
+            consumer.commit(offsets=[TopicPartition(message.topic(), message.partition(), message.offset())], asynchronous=False)
+            sys.exit(f"{topic} {why[kind]}. Take a new snapshot.")
 
 
 def note(prefix, notice):
-    """Removes all that was sent before a snapshot found a table empty, whether it has been read yet or not."""
-    scan = notice["additional_data"]
-    if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0":
-        table = (topic_of(prefix, scan["scanned_collection"]), notice["timestamp"])
+    """Follows a snapshot to its end, which a restart may show only as SKIPPED. Debezium calls a blocking one initial too."""
+    under_way = db.execute("select started, whole from snapshots where prefix = ?", (prefix,)).fetchone()
+    if notice["type"] == "STARTED":
+        db.execute("replace into snapshots (prefix, started) values (?, ?)", (prefix, notice["timestamp"]))
+        db.execute("delete from scans where prefix = ?", (prefix,))
+    elif notice["type"] == "TABLE_SCAN_COMPLETED":
+        scan = notice["additional_data"]
+        emptied = notice["timestamp"] if scan.get("total_rows_scanned") == "0" else None
+        db.execute("replace into scans values (?, ?, ?)", (topic_of(prefix, scan["scanned_collection"]), prefix, emptied))
+    elif notice["type"] in ("COMPLETED", "SKIPPED") and under_way:
+        started, whole = under_way
+        own = [topic for topic in topics if topic.rsplit(".", 2)[0] == prefix]
+        if whole:
+            apply_scans(prefix, own, notice["timestamp"])
+        else:
+            db.executemany("insert into signalled values (?, ?, ?)", [(topic, started, notice["timestamp"]) for topic in own])
+        db.execute("delete from snapshots where prefix = ?", (prefix,))
+
+
+def apply_scans(prefix, own, ended):
+    """A whole snapshot sends no event for a table that is empty or gone. Older rows of it may have been read, or be yet to come."""
+    scans = dict(db.execute("select topic, emptied from scans where prefix = ?", (prefix,)))
+    for table in (each for each in scans.items() if each[1]):
         db.execute("replace into noticed values (?)", table[:1])
         db.execute("delete from rows where topic = ? and sent < ?", table)
         db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
+    for topic in own:
+        if topic in scans:
+            db.execute("delete from gone where topic = ?", (topic,))
+        elif db.execute("select 1 from rows where topic = ? and sent < ?", (topic, ended)).fetchone():
+            stop_as_gone(topic)
+        else:
+            db.execute("replace into gone values (?, ?)", (topic, ended))
 
 
-def stop_if_gone(prefix, notice):
-    """A new snapshot mends every table but one that is gone, and the seek before it may have passed over that news."""
-    own = [(topic,) for topic in topics if topic.rsplit(".", 2)[0] == prefix]
-    if notice["type"] == "STARTED":
-        db.executemany("replace into unscanned values (?)", own)
-    elif notice["type"] == "TABLE_SCAN_COMPLETED":
-        scanned = (topic_of(prefix, notice["additional_data"]["scanned_collection"]),)
-        db.execute("delete from unscanned where topic = ?", scanned)
-        db.execute("delete from gone where topic = ?", scanned)
-    elif notice["type"] == "COMPLETED":
-        for topic, in own:
-            # Its old rows may be yet to be read.
-            db.execute("replace into gone select topic, ? from unscanned where topic = ?", (notice["timestamp"], topic))
-            if db.execute("select 1 from unscanned join rows using (topic) where topic = ? and sent < ?", (topic, notice["timestamp"])).fetchone():
-                stop_as_gone(topic)
+def stop_if_misled():
+    """The rows of a blocking snapshot look like a whole one's if Connect has restarted, and has not yet sent any commit."""
+    for topic, in db.execute("select topic from topics join signalled using (topic) where begun between started and ended"):
+        sys.exit(f"{topic} was copied from a snapshot that may be partial: a signalled one, or one without braid.snapshot. Take a new snapshot.")
 
 
 def stop_as_gone(topic):
-    sys.exit(f"{topic} was not in the last snapshot, so it is gone or renamed. Leave it out.")
+    sys.exit(f"{topic} was not in the last snapshot, so it is gone, renamed or excluded. Leave it out.")
 
 
 def stop_if_too_late(consumer, partitions):
     """A copy cannot begin from a topic whose oldest records are gone. Offset 0 marks it, until the seek before a new snapshot."""
     columns = dict(db.execute("select topic, columns from topics where emptied = 0 and (columns is null or columns = 'lost')"))
     late = [each for each in consumer.committed(partitions) if each.topic in columns
-            and (columns[each.topic] is None or each.offset == 0) and consumer.get_watermark_offsets(each)[0] % 10**15]
+            and (columns[each.topic] is None or each.offset == 0) and consumer.get_watermark_offsets(each)[0] % 10**7]
     if late:
         consumer.commit(offsets=[TopicPartition(each.topic, each.partition, 0) for each in late], asynchronous=False)
         db.executemany("update topics set columns = 'lost' where topic = ?", [(each.topic,) for each in late])
@@ -158,11 +187,13 @@ while True:
             prefix, notice = message.topic().removesuffix(".notifications"), json.loads(message.value())
             if "message" in notice:
                 stop_at_migration(prefix, notice["message"], message)
+            elif "op" in notice:  # The row of braid.snapshot.
+                db.execute("update snapshots set whole = 1 where prefix = ?", (prefix,))
             elif notice["aggregate_type"] == "Initial Snapshot":
                 note(prefix, notice)
-                stop_if_gone(prefix, notice)
         elif message.value() is not None:  # A tombstone only repeats the delete before it.
             apply(message.topic(), message.key(), json.loads(message.value()), dict(message.headers() or []))
     if messages:
+        stop_if_misled()
         db.commit()
         consumer.commit()

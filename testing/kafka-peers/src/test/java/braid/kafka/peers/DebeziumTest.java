@@ -50,6 +50,13 @@ class DebeziumTest extends Peers {
     /** 64 KB that do not compress, so PostgreSQL stores them outside their row. */
     private static final String LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 2000) n)";
 
+    private static final String TABLES_WITH_SIGNALS = """
+            create table orders (id int primary key, state text);
+            insert into orders select n, 'old' from generate_series(1, 20) n;
+            create table stock (id int primary key); insert into stock values (0);
+            create table signals (id varchar(42) primary key, type varchar(32), data varchar(2048))""";
+    private static final String LONG_INSERT = "; insert into stock select generate_series(1, 5000)";
+
     private final ObjectMapper json = new ObjectMapper();
     private final List<String> events = new ArrayList<>();
     private Postgres postgres;
@@ -249,7 +256,7 @@ class DebeziumTest extends Peers {
         startConnect(NEVER);
         awaitTable(ORDERS);
         awaitTable("shop.notifications");
-        Program replica = startReplica();
+        Program replica = startReplica(ORDERS, allow("amounts"), allow("notes"));
         awaitRows(replica, sent);
 
         postgres.execute(insert);
@@ -280,7 +287,7 @@ class DebeziumTest extends Peers {
     @Test
     void connectorStopsAtAValueThatItCannotConvert() throws Exception {
         postgres.execute("create table orders (id int primary key, prices numeric[]); insert into orders values (1)");
-        startCopying();
+        startCopying(allow("prices"));
 
         postgres.execute("insert into orders values (2, '{1,NaN}')");
 
@@ -288,19 +295,83 @@ class DebeziumTest extends Peers {
         assertThat(connect.output()).contains("public.orders.prices");
     }
 
-    /** A known issue: this asserts its symptom. Once it fails, remove it and its lines in the README and the manual. */
     @Test
-    void copyLosesAnArraysBoundsAndATimesOffset() throws Exception {
+    void copyTakesAnArrayWithoutItsBoundsAndATimeWithoutItsOffsetOnlyIfAllowed() throws Exception {
         postgres.execute("""
-                create table orders (id int primary key, counts int[], at timetz);
+                create domain hour as timetz;
+                create table orders (id int primary key, counts int[], at hour);
                 insert into orders values (1, '{7,8}', '10:00+00'), (2, '[0:1]={7,8}', '12:00+02')""");
         startConnect(NEVER);
         awaitTable(ORDERS);
         awaitTable("shop.notifications");
 
+        for (List<String> columns : List.of(List.of("counts", "at"), List.of("at", "counts"))) {
+            Program refused =
+                    startReplicaIn(columns.get(0).equals("at") ? "shop.db" : "other.db", ORDERS, allow(columns.get(0)));
+            await("the copy's error", () -> !refused.process().isAlive());
+            assertThat(refused.output()).contains("add " + allow(columns.get(1)));
+        }
+
         awaitRows(
-                startReplica(),
+                startReplica(ORDERS, allow("counts"), allow("at")),
                 "select json_build_object('id', id, 'counts', array[7, 8], 'at', '10:00:00Z') from orders order by id");
+    }
+
+    @Test
+    void copyStaysEqualThroughSignalledSnapshotsOfSomeRowsAndOfOtherTables() throws Exception {
+        postgres.execute(TABLES_WITH_SIGNALS);
+        Program replica = startCopying();
+
+        // Connect pauses within this transaction, so it has sent no commit yet.
+        postgres.execute(signal("blocking", "public.orders", "select * from orders where id <= 3") + LONG_INSERT);
+        int snapshots = 2;
+        awaitSnapshots(snapshots);
+        for (String signal : List.of(
+                signal("blocking", "public.orders", "select * from orders where id <= 5"),
+                signal("blocking", ".*", "select * from orders where false"),
+                signal("blocking", "public.stock", "table orders"),
+                signal("incremental", "public.orders", "id > 10"))) {
+            postgres.execute(signal);
+            awaitSnapshots(++snapshots);
+            postgres.execute("update orders set state = '" + snapshots + "' where id = 1");
+            awaitEqualRows(replica);
+        }
+
+        postgres.execute("alter table orders add note text");
+        await("the migration", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("other columns");
+        forgetTheSnapshot();
+        postgres.execute("delete from orders where id > 15");
+        startCopying();
+    }
+
+    @Test
+    void copyStopsAtABlockingSnapshotThatLooksLikeAWholeOne() throws Exception {
+        postgres.execute(TABLES_WITH_SIGNALS);
+        startConnect(OFTEN);
+        awaitSnapshots(1);
+        Program replica = startReplica();
+        awaitEqualRows(replica);
+        connect.process().destroy();
+        connect.process().waitFor();
+
+        postgres.execute(signal("blocking", "public.orders", "select * from orders where id <= 3") + LONG_INSERT);
+        startConnect(NEVER);
+
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("may be partial", "Take a new snapshot");
+        takeANewSnapshot();
+    }
+
+    @Test
+    void copyStopsIfOnlyASignalledSnapshotHasATablesRows() throws Exception {
+        postgres.execute(TABLES_WITH_SIGNALS);
+        startConnect(NEVER, "snapshot.include.collection.list=public.stock,braid.snapshot");
+        awaitSnapshots(1);
+
+        postgres.execute(signal("incremental", "public.orders", "id > 10"));
+
+        assertThat(errorOfCopying("orders")).contains("no whole one has had that table");
     }
 
     @Test
@@ -558,6 +629,31 @@ class DebeziumTest extends Peers {
         assertThat(replica.output()).contains("other columns or values");
     }
 
+    private static String allow(String column) {
+        return "--allow=" + ORDERS + "." + column;
+    }
+
+    /** Returns the statement that asks Debezium for a snapshot of some tables, with a filter on the orders. */
+    private static String signal(String type, String tables, String filter) {
+        return """
+                insert into signals values (gen_random_uuid(), 'execute-snapshot', '{"type": "%s", "data-collections": ["%s"],
+                    "additional-conditions": [{"data-collection": "public.orders", "filter": "%s"}]}')""".formatted(type, tables, filter);
+    }
+
+    private void awaitSnapshots(int count) throws Exception {
+        awaitTable("shop.notifications");
+        List<String> notices = new ArrayList<>();
+        try (var consumer = consumerOf(kafkaServers(), "shop.notifications")) {
+            await(count + " snapshots", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> notices.add(record.value()));
+                return notices.stream()
+                                .filter(notice -> notice.contains("\"type\":\"COMPLETED\""))
+                                .count()
+                        >= count;
+            });
+        }
+    }
+
     private String tablesLoggedBy(String change) throws Exception {
         postgres.query("select pg_create_logical_replication_slot('log', 'test_decoding')");
         postgres.execute(change);
@@ -568,7 +664,7 @@ class DebeziumTest extends Peers {
 
     private String errorOfCopying(String table) throws Exception {
         awaitTable("shop.public." + table);
-        Program replica = startReplicaIn(table + ".db", "shop.public." + table);
+        Program replica = startReplicaIn(table + ".db", "shop.public." + table, "--allow=shop.public." + table + ".v");
         await("the copy's error", () -> !replica.process().isAlive());
         return replica.output();
     }
@@ -615,23 +711,28 @@ class DebeziumTest extends Peers {
         return start(command);
     }
 
-    private Program startCopying() throws Exception {
+    private Program startCopying(String... options) throws Exception {
         startConnect(NEVER);
         awaitTable(ORDERS);
         awaitTable("shop.notifications");
-        Program replica = startReplica();
+        Program replica = startReplica(
+                Stream.concat(Stream.of(ORDERS), Stream.of(options)).toArray(String[]::new));
         awaitEqualRows(replica);
         return replica;
     }
 
-    private void startConnect(Duration storeEvery) throws IOException {
+    private void startConnect(Duration storeEvery, String... settings) throws IOException {
         Path worker = configure(
                 "worker.properties",
                 "bootstrap.servers=" + kafkaServers(),
                 "listeners=http://127.0.0.1:" + freePort(),
                 "plugin.discovery=service_load",
                 "offset.flush.interval.ms=" + storeEvery.toMillis());
-        Path connector = configure("debezium.properties", "database.port=" + postgres.port);
+        Path connector = configure(
+                "debezium.properties",
+                "database.port=" + postgres.port,
+                "signal.data.collection=public.signals",
+                String.join("\n", settings));
         connect =
                 start(java("org.apache.kafka.connect.cli.ConnectStandalone", worker.toString(), connector.toString()));
     }
