@@ -21,13 +21,16 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.Epoch;
+import braid.shard.ShardProtocol.LastPart;
 import braid.shard.ShardProtocol.ReadEpoch;
+import braid.shard.ShardProtocol.ReadLastPart;
 import braid.shard.ShardProtocol.ReadSessionStart;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,19 @@ public final class LossJudge {
     /** Asks whether the shards still have all that the reader of a cursor may have seen. */
     public CompletableFuture<Boolean> survived(Cursor cursor) {
         return falseIfUnsafe(confirmAll(List.of(cursor)).thenApply(sound -> true));
+    }
+
+    /**
+     * Asks every shard whether it has a part from an intake that is above the last number in that intake's own log. If none has, the
+     * intake knows of every Kafka batch that has survived.
+     */
+    public static CompletableFuture<Boolean> mayLackRounds(
+            Leaders leaders, Catalog catalog, int intake, long lastNumber) {
+        int recoveries = catalog.recoveries().size();
+        return Futures.all(IntStream.range(0, catalog.shards())
+                        .mapToObj(shard -> leaders.callByAnyWay(new ReadLastPart(shard, intake, recoveries)))
+                        .toList())
+                .thenApply(parts -> parts.stream().anyMatch(part -> part.number() > lastNumber));
     }
 
     /** Returns 16 bits of the last recovery's checksum, for a client that has no room for more. */
@@ -256,6 +272,14 @@ public final class LossJudge {
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
                         .thenApply(closed -> epochAt(shard, close.stamp())));
+        shards.serve(
+                ReadLastPart.class,
+                (shard, read) -> catalog.recoveries().size() < read.recoveries()
+                        ? Futures.refused(
+                                ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " has not heard of a recovery yet.")
+                        : shard.closeForRecord()
+                                .thenApply(closed -> new LastPart(
+                                        shard.sessions().lastNumberOf(Batch.permanentSession(read.intake())))));
         // A reader's stamp must never become an entry's, so this entry only shows where the log ends now.
         shards.serve(
                 ReadEpoch.class,

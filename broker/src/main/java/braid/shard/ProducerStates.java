@@ -129,6 +129,12 @@ final class ProducerStates {
         return new Saved(forgottenThrough, saved, byCountOnly);
     }
 
+    /** Returns the number of a session's last saved batch, or 0 if the session is unknown. */
+    long lastNumberOf(long id) {
+        ProducerSession session = byId.get(id);
+        return session == null ? 0 : session.receipts.lastNumber();
+    }
+
     long forgottenThrough() {
         return forgottenThrough;
     }

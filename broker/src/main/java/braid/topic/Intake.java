@@ -19,6 +19,7 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Confirmations;
+import braid.shard.LossJudge;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -275,16 +276,35 @@ final class Intake {
         return behind || head.isUncounted() || context.catalog().recoveries().size() > head.recoveries;
     }
 
-    /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
-    private void recordLoss() {
+    /**
+     * A round is committed with its marks before any shard gets a part of it. So even if this shard went back, the marks tell of
+     * every batch that is still saved, unless a shard has a part of a later round than the last one here.
+     */
+    private void assessLoss() {
         List<Recovery> all = context.catalog().recoveries();
-        int recoveries = Math.max(head.recoveries, all.size());
         List<Recovery> news =
                 all.stream().skip(head.recoveries).filter(this::mayBeNews).toList();
+        if (behind || news.stream().noneMatch(recovery -> recovery.concerns(shard.id()))) {
+            recordLoss(all, news, false);
+            return;
+        }
+        committing = true;
+        CompletableFuture<Boolean> lacksRounds =
+                LossJudge.mayLackRounds(context.leaders(), context.catalog(), shard.id(), head.number);
+        Futures.whenDone(
+                context.loop(),
+                Futures.within(context.loop(), STALL_MICROS, lacksRounds, true),
+                lacks -> recordLoss(all, news, lacks),
+                context.loop()::fail);
+    }
+
+    /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
+    private void recordLoss(List<Recovery> all, List<Recovery> news, boolean lacksRounds) {
+        int recoveries = Math.max(head.recoveries, all.size());
         IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
-        if (own) {
+        if (behind || lacksRounds) {
             int throughOwn = IntStream.range(0, all.size())
                     .filter(index -> behind || all.get(index).concerns(shard.id()))
                     .max()
@@ -338,7 +358,7 @@ final class Intake {
         answered.forEach(each ->
                 each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
-            recordLoss();
+            assessLoss();
         } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
             context.loop()
                     .execute(this::commitRound); // A round can hardly grow, so the tick would only limit the rate.

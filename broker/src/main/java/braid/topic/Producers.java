@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * numbers. It also does that by itself, after a timeout or an error in any partition. So a new epoch is fenced in turn
  * if it begins with records that may be saved, which its {@link Traces} tell.
  *
+ * <p>kafkajs never takes a new epoch. Once it has reported a refusal, it gives that batch's number to other records, and those
+ * are judged like the beginning of a new epoch.
+ *
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
 final class Producers {
@@ -52,7 +55,7 @@ final class Producers {
      * What is known of a producer in one partition.
      *
      * @param next the sequence number that is expected
-     * @param recent for each of the last batches, its first number and then its checksum
+     * @param recent for each of the last batches, its first number and then its checksum; if fenced, for the refused ones
      * @param fences not 0 if this epoch is refused; above 1, how many batches of which there is no trace are yet to be
      *     refused, counting this epoch's
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
@@ -163,14 +166,14 @@ final class Producers {
     boolean accept(ProducerBatch batch, long now) {
         String key = keyOf(batch);
         Mark mark = markOf(key, batch, now);
-        int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
-        long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
-        if (mark.fences > 0 && batch.epoch() <= mark.epoch) {
-            throw fenced();
+        long print = printOf(batch);
+        boolean keepsFencedEpoch = mark.fences > 0 && batch.epoch() <= mark.epoch;
+        if (keepsFencedEpoch) {
+            requireInPlaceOfRefused(key, batch, print, mark, now);
         }
-        boolean sameEpoch = batch.epoch() == mark.epoch;
+        boolean sameEpoch = batch.epoch() == mark.epoch && !keepsFencedEpoch;
         boolean reusesNumber = sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next);
-        Unanswered unanswered = sameEpoch ? mark.unanswered(now) : Unanswered.NONE;
+        Unanswered unanswered = batch.epoch() == mark.epoch ? mark.unanswered(now) : Unanswered.NONE;
         if (reusesNumber) {
             gaps.close(key);
             if (isRepeat(batch, print, mark)) {
@@ -185,13 +188,15 @@ final class Producers {
             }
             put(key, mark.withReuses(RECENT_BATCHES, unanswered));
             requireToldOfReuse(batch, mark);
-        } else if (!reusesNumber && (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0))) {
+        } else if (!reusesNumber
+                && !keepsFencedEpoch
+                && (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0))) {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
             throw outOfTurn(batch);
         }
-        if (unanswered.includes(checksum)) {
+        if (unanswered.includes((int) print)) {
             // It may also be a new send of equal records, so to call it saved could lose them.
             throw new BraidException(
                     ErrorCode.CONFLICT,
@@ -260,13 +265,15 @@ final class Producers {
             if (!goesOn && lostMarks != null && beganBefore(batch.producer(), lostMarks)) {
                 throw fenceWithoutAMark(key, batch, lostMarks, now);
             }
+            boolean mayHaveLost = !goesOn && lostChanges != null && beganBefore(batch.producer(), lostChanges);
             if (!goesOn && mayBeForgotten(key, batch)) {
-                throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
+                throw batch.sequence() == 0 || mayHaveLost || gaps.isLasting(key, batch, now)
                         ? fenceForgotten(key, batch, now)
                         : outOfTurn(batch);
             }
-            if (batch.sequence() == 0 && lostChanges != null && beganBefore(batch.producer(), lostChanges)) {
-                // It may have lost records in a partition to which it never writes again.
+            if (mayHaveLost) {
+                // Its mark may be lost with its records here, or it may never write again to the partition that lost
+                // some.
                 throw fence(key, batch, 1, Doubt.NONE, now);
             }
             return new Mark(
@@ -292,6 +299,23 @@ final class Producers {
                     now);
         }
         return mark;
+    }
+
+    /** Refuses a batch of a fenced epoch, unless it has the number of one that was refused, and other records. */
+    private void requireInPlaceOfRefused(String key, ProducerBatch batch, long print, Mark mark, long now) {
+        if (batch.epoch() < mark.epoch
+                || mark.unanswered(now).overflows()
+                || Arrays.stream(mark.recent).anyMatch(refused -> refused == print)) {
+            throw fenced();
+        }
+        if (Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
+            throw fence(key, batch, mark.fences, mark.doubt(), now);
+        }
+    }
+
+    private static long printOf(ProducerBatch batch) {
+        return ((long) batch.sequence() << 32)
+                | Integer.toUnsignedLong(ChangeFormat.checksumWithoutTimestamps(batch.changes()));
     }
 
     private boolean mayBeForgotten(String key, ProducerBatch batch) {
@@ -380,7 +404,17 @@ final class Producers {
     private BraidException fence(String key, ProducerBatch batch, Traces traces, int fences, Doubt doubt, long now) {
         Mark known = find(key);
         int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
-        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, traces, doubt));
+        long[] refused = NONE;
+        Unanswered unanswered = Unanswered.NONE;
+        if (known != null && known.epoch == epoch) {
+            refused = known.fences > 0 ? known.recent : NONE;
+            unanswered = known.unanswered(now).with(known.recent, now);
+        }
+        refused = batch.epoch() == epoch ? append(refused, printOf(batch)) : refused;
+        put(
+                key,
+                new Mark(batch.producer(), epoch, 0, refused, now, fences, traces, doubt)
+                        .withReuses(0, unanswered.with(refused, now)));
         return fenced();
     }
 
@@ -401,7 +435,7 @@ final class Producers {
                 ErrorCode.WRITER_FORGOTTEN,
                 "This batch may be saved already, in whole or in part: the producer has numbered it anew, or the cluster"
                         + " has lost track of the producer. After a forced recovery or a restore, its last acknowledged"
-                        + " records may be gone. Later ones will be taken once the producer has a new epoch.");
+                        + " records may be gone. Later ones will be taken.");
     }
 
     private void put(String key, Mark mark) {

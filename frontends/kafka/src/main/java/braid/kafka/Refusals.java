@@ -2,6 +2,7 @@ package braid.kafka;
 
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -47,6 +48,16 @@ final class Refusals {
             case CLOSED -> Errors.NOT_LEADER_OR_FOLLOWER;
             default -> why.isRetryable() ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.TOPIC_AUTHORIZATION_FAILED;
         };
+    }
+
+    /**
+     * Only clients that are known to report {@code INVALID_PRODUCER_EPOCH} get it. franz-go would tell its program nothing, and send
+     * the batch again in a new epoch, for ever.
+     */
+    static Errors ofWriting(BraidException why, Call<?> call) {
+        return why.code() == ErrorCode.WRITER_FORGOTTEN && !call.isFromJava() && !call.isFromLibrdkafka()
+                ? Errors.UNKNOWN_SERVER_ERROR
+                : ofWriting(why);
     }
 
     static Errors ofWriting(BraidException why) {

@@ -30,16 +30,13 @@ class ProducerRecoveryTest {
                 writeOneEach(producers);
                 goBack(cluster, byForce);
 
-                // Java's client may have had five batches under way at each node.
-                for (int attempt = 0; attempt <= 5 * NODES.size(); attempt++) {
+                for (int attempt = 0; attempt < 6; attempt++) {
                     writeOneEach(producers);
                 }
 
-                assertThat(librdkafka.saved).contains(7);
-                assertThat(java.failed).contains(16);
                 for (StockProducer producer : producers) {
-                    assertThat(producer.failed).contains(2);
-                    assertThat(producer.saved).contains(0, 1, 17);
+                    assertThat(producer.failed).containsExactly(2);
+                    assertThat(producer.saved).contains(0, 1, 7);
                 }
                 assertThat(StockProducer.valuesInOrder(cluster, "orders"))
                         .containsExactlyInAnyOrderElementsOf(producers.stream()

@@ -8,6 +8,7 @@ import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
+import braid.simulation.check.WriterReports;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +32,7 @@ final class SimHttpWriter {
     private final List<Wish> wishes = new ArrayList<>();
     private final Map<Table, String> writers = new HashMap<>();
     private final Map<Write, JsonNode> receipts = new LinkedHashMap<>();
+    private final Map<String, WriterReports> reports = new LinkedHashMap<>();
     private int number;
     private boolean busy;
 
@@ -56,6 +58,7 @@ final class SimHttpWriter {
 
     /** A receipt has no stamp, so it is compared with what readers found. A loss may have moved that since. */
     void verifyReceipts() {
+        reports.values().forEach(each -> each.verify(cluster.history.loss()));
         receipts.forEach((write, receipt) -> check(
                 !write.isPlaced()
                         || cluster.history.loss() != null
@@ -97,8 +100,13 @@ final class SimHttpWriter {
         String body = writes.stream().map(SimHttpWriter::lineOf).collect(Collectors.joining("\n"));
         number++;
         if (numbered) {
-            http.call(
-                    path + "/changes?writer=" + writer + "&number=" + number, body, answer -> onAnswer(writes, answer));
+            http.call(path + "/changes?writer=" + writer + "&number=" + number, body, answer -> {
+                if (SimHttp.errorIn(answer) == null) {
+                    reports.computeIfAbsent(writer, unused -> new WriterReports())
+                            .onSaved(writes);
+                }
+                onAnswer(writes, answer);
+            });
         } else {
             http.attempt(path + "/changes", body, answer -> {
                 if (answer == null ? http.gaveUpOnLongPause() : SimHttp.errorIn(answer) != null) {

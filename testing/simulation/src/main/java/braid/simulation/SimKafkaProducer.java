@@ -7,6 +7,7 @@ import static braid.simulation.SimKafkaClient.unlessRetriable;
 import braid.link.Futures;
 import braid.model.Table;
 import braid.simulation.check.Write;
+import braid.simulation.check.WriterReports;
 import braid.testing.SimHost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A Kafka producer that behaves as a stock client does, and reports each write to the history.
  *
  * <p>An idempotent one has up to five batches of a partition in flight, each through any node, so that they overtake each other. It
- * retries them one at a time. When one fails for good, it takes a new epoch and numbers the others again. Java's
- * client does that in the one partition. librdkafka waits for all its answers, and then does it in every partition.
+ * retries them one at a time. What it does when one fails for good depends on its {@link Library}.
  *
  * <p>Any other keeps to one node, and never retries. After a failure it is a new writer, whose order starts afresh.
  */
@@ -42,6 +42,24 @@ final class SimKafkaProducer {
     private static final int BATCH_RECORDS = 8;
     private static final long LINGER_MICROS = 5_000;
     private static final long NO_ID = -1;
+
+    /** The stock client that a producer imitates. */
+    enum Library {
+        /** Takes a new epoch in the one partition, and numbers its other batches again. */
+        JAVA("apache-kafka-java", Errors.INVALID_PRODUCER_EPOCH),
+        /** Waits for all its answers, and then does the same in every partition. */
+        LIBRDKAFKA("librdkafka", Errors.INVALID_PRODUCER_EPOCH),
+        /** Sends one batch at a time. It keeps its epoch, and gives the failed batch's number to the next. */
+        KAFKAJS("", Errors.INVALID_PRODUCER_EPOCH);
+
+        final String software;
+        final Errors fenced;
+
+        Library(String software, Errors fenced) {
+            this.software = software;
+            this.fenced = fenced;
+        }
+    }
 
     private static final class Batch {
         final List<Write> writes = new ArrayList<>();
@@ -58,29 +76,30 @@ final class SimKafkaProducer {
     final List<Write> saved = new ArrayList<>();
 
     final List<Write> failed = new ArrayList<>();
+    private final WriterReports reports = new WriterReports();
 
     private final SimCluster cluster;
     private final SimKafkaClient client;
     private final boolean idempotent;
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
     private Consumer<Errors> onRefused = code -> check(false, "A good batch was refused for good", code);
-    private final boolean likeLibrdkafka;
+    private final Library library;
     private boolean draining;
     private long id = NO_ID;
     private int highestEpoch;
     private int unanswered;
 
     SimKafkaProducer(SimCluster cluster, boolean idempotent) {
-        this(cluster, idempotent, "");
+        this(cluster, idempotent, cluster.random().nextBoolean() ? Library.LIBRDKAFKA : Library.JAVA);
     }
 
-    SimKafkaProducer(SimCluster cluster, boolean idempotent, String software) {
+    SimKafkaProducer(SimCluster cluster, boolean idempotent, Library library) {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
         this.client = new SimKafkaClient(cluster, host);
-        client.introduceAs(software);
+        client.introduceAs(idempotent ? library.software : "");
         this.idempotent = idempotent;
-        this.likeLibrdkafka = cluster.random().nextBoolean();
+        this.library = library;
         if (idempotent) {
             askForId();
         }
@@ -109,6 +128,13 @@ final class SimKafkaProducer {
         partition.unsent.add(write);
         host.loop().schedule(LINGER_MICROS, partition::send);
         return write;
+    }
+
+    /** A producer without an id is a stranger to the cluster, and cannot be told of a loss. */
+    void verify() {
+        if (idempotent) {
+            reports.verify(cluster.history.loss());
+        }
     }
 
     boolean isDone() {
@@ -168,7 +194,7 @@ final class SimKafkaProducer {
             }
             while ((id != NO_ID || !idempotent)
                     && !unsent.isEmpty()
-                    && inFlight.size() < IN_FLIGHT
+                    && inFlight.size() < (idempotent && library == Library.KAFKAJS ? 1 : IN_FLIGHT)
                     && inFlight.stream().allMatch(batch -> batch.awaitingAnswer)) {
                 Batch batch = new Batch();
                 batch.millis = host.loop().wallMicros() / 1000;
@@ -252,20 +278,30 @@ final class SimKafkaProducer {
             node = client.anyNode();
         }
 
+        private void goOnAfter(Batch refused) {
+            if (library == Library.KAFKAJS) {
+                nextSequence = refused.sequence;
+                return;
+            }
+            highestEpoch++;
+            draining = idempotent && library == Library.LIBRDKAFKA;
+            if (!draining) {
+                renumber();
+            }
+        }
+
         private void onAnswer(Batch batch, Errors error) {
             inFlight.remove(batch);
             unanswered -= batch.writes.size();
             if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 saved.addAll(batch.writes);
+                reports.onSaved(batch.writes);
                 batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
                 onRefused.accept(error);
-                highestEpoch++;
-                draining = idempotent && likeLibrdkafka;
-                if (!draining) {
-                    renumber();
-                }
+                reports.onFinalError();
+                goOnAfter(batch);
             }
             send();
         }

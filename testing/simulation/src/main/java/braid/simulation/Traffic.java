@@ -3,11 +3,11 @@ package braid.simulation;
 import static braid.model.Invariants.check;
 
 import braid.model.Table;
+import braid.simulation.SimKafkaProducer.Library;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Writers of all three protocols that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
 final class Traffic {
@@ -38,9 +38,10 @@ final class Traffic {
             addWriter();
         }
         for (int i = random.nextInt(3); i > 0; i--) {
-            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0)
+            Library library = cluster.pick(List.of(Library.values()));
+            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0, library)
                     .mayBeRefused(code -> check(
-                            cluster.history.loss() != null && code == Errors.INVALID_PRODUCER_EPOCH,
+                            cluster.history.loss() != null && code == library.fenced,
                             "A good batch was refused for good",
                             code));
             producers.add(producer);
@@ -79,6 +80,7 @@ final class Traffic {
 
     void verify() {
         overHttp.forEach(SimHttpWriter::verifyReceipts);
+        producers.forEach(SimKafkaProducer::verify);
     }
 
     @Override

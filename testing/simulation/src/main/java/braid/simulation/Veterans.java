@@ -115,8 +115,10 @@ final class Veterans {
     }
 
     private Way kafka() {
-        SimKafkaProducer producer =
-                new SimKafkaProducer(cluster, true).avoidingDeadNodes().mayBeRefused(error -> {});
+        SimKafkaProducer producer = new SimKafkaProducer(
+                        cluster, true, cluster.pick(List.of(SimKafkaProducer.Library.values())))
+                .avoidingDeadNodes()
+                .mayBeRefused(error -> {});
         return (table, key) -> {
             var write = producer.write(table, key, "");
             cluster.await("a producer to be answered", producer::isDone, cluster::toString);

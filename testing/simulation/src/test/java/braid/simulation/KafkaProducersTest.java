@@ -559,7 +559,7 @@ class KafkaProducersTest {
 
     /** It has five batches under way in all, and says so by its name. */
     private SimKafkaProducer tolerantProducer() {
-        return new SimKafkaProducer(cluster, true, "librdkafka")
+        return new SimKafkaProducer(cluster, true, SimKafkaProducer.Library.LIBRDKAFKA)
                 .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
     }
 

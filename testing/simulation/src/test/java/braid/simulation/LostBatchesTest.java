@@ -62,7 +62,7 @@ final class LostBatchesTest extends Story {
         Table others = cluster.createTable("others", 30, "");
         recoverFrom(saveWithoutASurvivor());
 
-        assertThat(produceTo(others, producer, 0, 1)).contains(ErrorCode.OUT_OF_ORDER);
+        assertThat(produceTo(others, producer, 0, 1)).contains(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produceTo(others, producer, 0, 0)).contains(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produceTo(others, producer, 0, 0)).as("a retry").contains(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produceTo(others, producer, 1, 0)).isEmpty();

@@ -1,0 +1,45 @@
+package braid.simulation.check;
+
+import static braid.simulation.check.Promises.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a numbered HTTP writer or an idempotent Kafka producer has been told, up to its first final error. */
+public final class WriterReports {
+    private final List<Write> saved = new ArrayList<>();
+    private boolean wasTold;
+
+    public void onSaved(List<Write> writes) {
+        if (!wasTold) {
+            saved.addAll(writes);
+        }
+    }
+
+    public void onFinalError() {
+        wasTold = true;
+    }
+
+    /** No shard acknowledges a write on top of a lost one. These writers keep no position, so a rollback without a trace escapes them. */
+    public void verify(@Nullable Loss loss) {
+        if (loss == null || loss.isTraceless()) {
+            return;
+        }
+        Map<Integer, Write> lostByShard = new HashMap<>();
+        for (Write write : saved) {
+            Write lost = lostByShard.get(write.shard());
+            if (lost != null) {
+                require(
+                        !loss.hasEndedBefore(write.sentAt),
+                        "A writer was not told that its write was lost",
+                        lost,
+                        write);
+            } else if (write.lost) {
+                lostByShard.put(write.shard(), write);
+            }
+        }
+    }
+}
