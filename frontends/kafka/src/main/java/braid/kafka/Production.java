@@ -253,7 +253,7 @@ final class Production {
         if (why.code() == ErrorCode.NOT_FOUND) {
             call.caller().forgetTopic(topic);
         }
-        answer.setErrorCode(Refusals.ofWriting(why).code())
+        answer.setErrorCode(Refusals.ofWriting(why, call).code())
                 .setErrorMessage(why.getMessage())
                 .setBaseOffset(noOffset());
         if (call.request().acks() == 0) {

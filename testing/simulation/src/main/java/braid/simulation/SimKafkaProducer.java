@@ -50,7 +50,7 @@ final class SimKafkaProducer {
         /** Waits for all its answers, and then does the same in every partition. */
         LIBRDKAFKA("librdkafka", Errors.INVALID_PRODUCER_EPOCH),
         /** Sends one batch at a time. It keeps its epoch, and gives the failed batch's number to the next. */
-        KAFKAJS("", Errors.INVALID_PRODUCER_EPOCH);
+        KAFKAJS("", Errors.UNKNOWN_SERVER_ERROR);
 
         final String software;
         final Errors fenced;
