@@ -34,6 +34,7 @@ final class Coordinator {
     final GroupRegister register;
     final Reports reports = new Reports();
     final KafkaWatch kafkaWatch = new KafkaWatch();
+    final KafkaLosses kafkaLosses;
     final Shard shard;
     private final NodeContext context;
     private final Passes passes;
@@ -59,6 +60,7 @@ final class Coordinator {
         this.passes = passes;
         this.shard = shard;
         this.name = name;
+        this.kafkaLosses = new KafkaLosses(context.catalog(), shard.id());
         this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
         this.uncommitted = new UncommittedWatch(context.loop(), context.catalog(), ends);
         matchStored();
@@ -69,12 +71,9 @@ final class Coordinator {
         GroupRecord group = register.stored();
         boolean hasNews = group == null
                 ? lostAfter != GroupTicket.NOTHING_LOST
-                : group.kind() == Kind.KAFKA && group.kafka().knownLoss() != lastLoss();
-        return new GroupTicket(register.revision(), passes.of(shard, name), lostAfter, hasNews);
-    }
-
-    int lastLoss() {
-        return Losses.lastLossOf(shard, context.catalog());
+                : group.kind() == Kind.KAFKA && kafkaLosses.isOwedANotice(group.kafka());
+        return new GroupTicket(
+                register.revision(), passes.of(shard, name), lostAfter, hasNews ? kafkaLosses.last() : 0);
     }
 
     /** Returns an edited group, unless the edit changes it and its ticket is void. */
@@ -225,7 +224,7 @@ final class Coordinator {
     /** Brings a draft up to date with the reports, the silent members and the feed. */
     private @Nullable GroupRecord tidy(@Nullable GroupRecord draft) {
         if (draft == null || draft.kind() == Kind.KAFKA) {
-            return draft == null ? null : kafkaWatch.removeIfOverdue(draft);
+            return draft == null ? null : kafkaLosses.removeIfMustJoinAgain(kafkaWatch.removeIfOverdue(draft));
         }
         GroupRecord group = withReports(draft);
         for (long silent : sessions.expiredIn(group)) {

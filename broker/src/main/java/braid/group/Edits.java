@@ -17,6 +17,7 @@ import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -111,14 +112,17 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, int lastLoss) {
+            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, KafkaLosses losses) {
         String name = write.group();
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
+        if (write.notice() != Notice.GIVEN) {
+            losses.requireMayGoOn(present);
+        }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
         KafkaGroup value =
-                write.value().after(now).withKnownLoss(present == null || write.isAware() ? lastLoss : now.knownLoss());
+                write.value().after(now).withKnownLoss(losses.knownAfter(present, write.value(), write.notice()));
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
         }

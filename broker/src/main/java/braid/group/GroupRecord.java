@@ -190,7 +190,8 @@ record GroupRecord(
                     kind,
                     List.of(feed.name),
                     members.stream().map(Member::name).toList(),
-                    owner);
+                    owner,
+                    false);
         }
         List<String> feeds = Stream.concat(
                         kafka.offsets().stream().map(KafkaOffset::feed),
@@ -205,6 +206,7 @@ record GroupRecord(
                 kind,
                 feeds,
                 kafka.members().stream().map(KafkaMember::name).toList(),
-                owner);
+                owner,
+                kafka.countsAsLost());
     }
 }

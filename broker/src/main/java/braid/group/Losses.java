@@ -40,18 +40,6 @@ final class Losses {
         return new LogEnd(shard.closedStamp(), shard.marks().epochAt(shard.closedStamp()));
     }
 
-    /** Returns the checksum of the last recovery or restore that may have taken back a shard's groups, or 0. */
-    static int lastLossOf(Shard shard, Catalog catalog) {
-        List<Catalog.Recovery> all = catalog.recoveries();
-        int count = all.size();
-        while (count > 0
-                && !(all.get(count - 1).concerns(shard.id())
-                        && all.get(count - 1).putsGroupsInDoubt())) {
-            count--;
-        }
-        return catalog.checksumOfRecovery(count);
-    }
-
     /** Returns {@link GroupTicket#lostAfter}. The names of lost groups are gone with them, so any may be one. */
     static long groupsLostAfter(Shard shard, Catalog catalog) {
         return catalog.recoveriesWithGroupsInDoubt().stream()

@@ -167,7 +167,7 @@ final class Requests {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.lastLoss());
+                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.kafkaLosses);
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
                     if (group == null) {
@@ -180,9 +180,11 @@ final class Requests {
 
     private static CompletableFuture<Done> keepKafka(Coordinator coordinator, Permit permit) {
         coordinator.kafkaWatch.onHeard();
-        return KafkaWatch.hasMembers(coordinator.register.stored())
+        GroupRecord stored = coordinator.register.stored();
+        return stored != null && KafkaWatch.hasMembers(stored) && !coordinator.kafkaLosses.mustJoinAgain(stored.kafka())
                 ? CompletableFuture.completedFuture(new Done())
                 : read(coordinator, permit, group -> {
+                    coordinator.kafkaLosses.requireMayGoOn(group);
                     if (!KafkaWatch.hasMembers(group)) {
                         throw new BraidException(
                                 ErrorCode.FENCED, "Group '" + coordinator.name + "' has lost its members.");

@@ -237,7 +237,8 @@ final class TokenGuard implements Access {
         List<String> feeds = group.feeds().stream()
                 .filter(feed -> token.may(Level.SEE, feed))
                 .toList();
-        return new GroupSummary(group.name(), group.kind(), feeds, group.workers(), group.owner());
+        return new GroupSummary(
+                group.name(), group.kind(), feeds, group.workers(), group.owner(), group.countsAsLost());
     }
 
     private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {

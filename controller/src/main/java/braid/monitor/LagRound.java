@@ -93,7 +93,7 @@ final class LagRound {
                 return CompletableFuture.failedFuture(error);
             }
             if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
-                GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
+                GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "", false);
                 keep(new GroupProgress(unknown, List.of(), why.getMessage()));
             }
             return completedFuture(null);

@@ -43,17 +43,21 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *     request is then {@code FENCED}, and a sender that still waits gets another.
      * @param lostAfter a stamp after which a recovery or a restore may have lost what the group stored, the group itself
      *     included, until an operator accepts new groups; otherwise {@link #NOTHING_LOST}
-     * @param hasNews whether a Kafka group of this name is yet to be told that its offsets may have gone back
+     * @param news if a Kafka group of this name is yet to be told of a loss, the checksum of the last recovery; otherwise 0
      */
     @Tag(195)
-    public record GroupTicket(long revision, long pass, long lostAfter, boolean hasNews) implements Message {
+    public record GroupTicket(long revision, long pass, long lostAfter, int news) implements Message {
         public static final long NOTHING_LOST = Long.MAX_VALUE;
 
         /** Enough for a request that changes nothing. */
-        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST, false);
+        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST, 0);
 
         public GroupTicket withRevision(long other) {
-            return new GroupTicket(other, pass, lostAfter, hasNews);
+            return new GroupTicket(other, pass, lostAfter, news);
+        }
+
+        public boolean hasNews() {
+            return news != 0;
         }
 
         public boolean mayBeOfALostGroup() {
@@ -251,8 +255,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(184)
     public record GroupList(List<GroupSummary> groups, int nextShard) implements Message {}
 
-    /** A group. {@code owner} is empty in a cluster without tokens. */
-    public record GroupSummary(String name, Kind kind, List<String> feeds, List<String> workers, String owner) {}
+    /** A group. {@code owner} is empty in a cluster without tokens. See {@link KafkaGroup#countsAsLost}. */
+    public record GroupSummary(
+            String name, Kind kind, List<String> feeds, List<String> workers, String owner, boolean countsAsLost) {}
 
     @Tag(185)
     public record ShowGroup(String group) implements Request<GroupStatus>, ToGroup {}
@@ -343,15 +348,24 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     /**
      * Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. Only a new group needs a ticket.
-     *
-     * @param isAware whether this ends the group's {@linkplain GroupTicket#hasNews news}
      */
     @Tag(190)
-    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket, boolean isAware)
+    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket, Notice notice)
             implements Request<KafkaGroup>, ToGroup {
         public WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket) {
-            this(group, value, ticket, false);
+            this(group, value, ticket, Notice.NONE);
         }
+    }
+
+    /** What a write of a Kafka group shows about its {@linkplain GroupTicket#news news}. A later one outweighs an earlier. */
+    public enum Notice {
+        NONE,
+        /** The group is made by a refused join, whose answer may not arrive. */
+        OWED,
+        /** The offsets may show that the group has read nothing that was lost. */
+        COMMIT,
+        /** A member has had the error. */
+        GIVEN
     }
 
     /** Says that a frontend is watching over a Kafka group's members. {@code FENCED} if the group has none. */
@@ -363,10 +377,12 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision 0 if there is no such group. None comes twice, also after a drop.
      * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
-     * @param knownLoss the checksum of the last recovery or restore of its shard that the group is aware of, or 0. The
+     * @param knownLoss the checksum of the last recovery or restore that the group is aware of, or 0. The
      *     coordinator keeps it, whatever a frontend writes.
      * @param begun the topics that it has been given, also those in which it has no offset
      * @param hadProgress whether only earlier revisions had an offset above 0. The coordinator keeps that too.
+     * @param forgottenBefore a stamp above all that its members had read when they last forgot their offsets, in a join
+     * @param countsAsLost whether it was refused while it might be a lost group, and has committed no progress
      */
     @Tag(191)
     public record KafkaGroup(
@@ -376,16 +392,19 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             Bytes state,
             int knownLoss,
             List<String> begun,
-            boolean hadProgress)
+            boolean hadProgress,
+            long forgottenBefore,
+            boolean countsAsLost)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
-            this(revision, members, offsets, state, 0, List.of(), false);
+            this(revision, members, offsets, state, 0, List.of(), false, 0, false);
         }
 
         public KafkaGroup at(long newRevision) {
-            return new KafkaGroup(newRevision, members, offsets, state, knownLoss, begun, hadProgress);
+            return new KafkaGroup(
+                    newRevision, members, offsets, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost);
         }
 
         /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
@@ -395,7 +414,17 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
         /** Returns the next revision. */
         public KafkaGroup next(List<KafkaMember> newMembers, List<KafkaOffset> newOffsets) {
-            return new KafkaGroup(revision + 1, newMembers, newOffsets, state, knownLoss, begun, false).after(this);
+            return new KafkaGroup(
+                            revision + 1,
+                            newMembers,
+                            newOffsets,
+                            state,
+                            knownLoss,
+                            begun,
+                            false,
+                            forgottenBefore,
+                            countsAsLost)
+                    .after(this);
         }
 
         /** Takes over the progress of the revision before. A group without offsets is as good as new. */
@@ -403,11 +432,13 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             boolean had = before.hasProgress()
                     && !offsets.isEmpty()
                     && offsets.stream().allMatch(each -> each.offset <= 0);
-            return new KafkaGroup(revision, members, offsets, state, knownLoss, begun, had);
+            return new KafkaGroup(
+                    revision, members, offsets, state, knownLoss, begun, had, forgottenBefore, countsAsLost);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
-            return new KafkaGroup(revision, members, offsets, state, checksum, begun, hadProgress);
+            return new KafkaGroup(
+                    revision, members, offsets, state, checksum, begun, hadProgress, forgottenBefore, countsAsLost);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -415,7 +446,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> dated = offsets.stream()
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
-            return new KafkaGroup(revision, members, dated, state, knownLoss, begun, hadProgress);
+            return new KafkaGroup(
+                    revision, members, dated, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost);
         }
     }
 

@@ -28,6 +28,7 @@ final class Broker {
     final Directory directory;
     final Cache cache;
     final Coordinator coordinator;
+    final LossNotices lossNotices;
 
     final MemoryBudget budget;
     final Lookups lookups;
@@ -54,6 +55,7 @@ final class Broker {
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own.client, context.nodeId());
         this.cache = new Cache(this);
+        this.lossNotices = new LossNotices(loop);
         this.coordinator = new Coordinator(loop, directory);
         loop.every(SWEEP_MICROS, this::sweep);
         context.onTroubleChange(() -> {

@@ -244,6 +244,11 @@ final class Commits {
         return call.changingGroup(
                 request.groupId(),
                 stored -> {
+                    if (call.connection().refusesCommits) {
+                        // It joins again, and so reads again the record that its client drops with this error.
+                        stored.group.leave(request.memberId(), request.groupInstanceId());
+                        return completedFuture(Errors.TOPIC_AUTHORIZATION_FAILED);
+                    }
                     Errors error = stored.group.mayCommit(
                             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
                     if (error != Errors.NONE || offsets.isEmpty()) {

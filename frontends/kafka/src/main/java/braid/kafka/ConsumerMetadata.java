@@ -20,6 +20,18 @@ final class ConsumerMetadata {
                         .topics());
     }
 
+    /** Returns whether a subscription ends before the fields that its version 1 adds. */
+    static boolean isOfKafkaGo(Bytes subscription) {
+        ByteBuffer bytes = ByteBuffer.wrap(subscription.copy());
+        try {
+            short version = bytes.getShort();
+            ConsumerProtocol.deserializeSubscription(bytes, (short) 0);
+            return version == 1 && !bytes.hasRemaining();
+        } catch (RuntimeException otherForm) {
+            return false;
+        }
+    }
+
     static List<KafkaPartition> partitionsOf(String protocolType, Bytes assignment) {
         return read(
                 protocolType,

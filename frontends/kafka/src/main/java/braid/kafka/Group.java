@@ -8,6 +8,7 @@ import braid.kafka.Generation.Beginning;
 import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
@@ -72,10 +73,12 @@ final class Group {
     private String protocolType;
     private String protocol;
     private String leader;
+    private long forgottenBefore;
 
-    Group(Loop loop, Generation last, Function<Generation, CompletableFuture<Void>> store) {
+    Group(Loop loop, Generation last, long forgottenBefore, Function<Generation, CompletableFuture<Void>> store) {
         this.loop = loop;
         this.store = store;
+        this.forgottenBefore = forgottenBefore;
         this.generation = last.number();
         this.protocolType = last.protocolType();
         this.protocol = last.protocol();
@@ -94,6 +97,15 @@ final class Group {
 
     Phase phase() {
         return phase;
+    }
+
+    /** See {@link braid.protocol.GroupProtocol.KafkaGroup}. */
+    long forgottenBefore() {
+        return forgottenBefore;
+    }
+
+    boolean wasDoubted() {
+        return beginnings.values().stream().anyMatch(beginning -> beginning.lostFrom() != 0);
     }
 
     String protocolType() {
@@ -197,6 +209,7 @@ final class Group {
         }
         members.put(profile.id(), joiner);
         protocolType = type;
+        forgottenBefore = line.silentShards() == 0 ? Stamps.ofMillis(line.millis()) : Long.MAX_VALUE;
         CompletableFuture<JoinGroupResponseData> answer = new CompletableFuture<>();
         joiner.joining = answer;
         if (restarted
@@ -353,6 +366,7 @@ final class Group {
 
     private void remove(Member member) {
         members.remove(member.id());
+        forgottenBefore = Long.MAX_VALUE; // It may have read on since the others joined.
         member.refuse(Errors.UNKNOWN_MEMBER_ID);
     }
 

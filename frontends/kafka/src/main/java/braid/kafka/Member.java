@@ -39,6 +39,11 @@ final class Member {
                             .sum();
         }
 
+        boolean isKafkaGo() {
+            return clientId.endsWith("kafka-go)")
+                    || protocols.stream().anyMatch(each -> ConsumerMetadata.isOfKafkaGo(each.metadata));
+        }
+
         Optional<Bytes> metadataFor(String protocol) {
             return protocols.stream()
                     .filter(each -> each.name.equals(protocol))

@@ -95,9 +95,10 @@ final class Membership {
         return Refusals.orElse(
                 line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
                         request.groupId(),
-                        stored -> now.hasNews()
-                                ? tellOfLoss(call, stored, profile, drawn, now).thenApply(refuse)
-                                : stored.join(profile, request.protocolType(), drawn, isNew),
+                        stored -> tellOfLoss(call, stored, profile, drawn, now)
+                                .thenCompose(error -> error == Errors.NONE
+                                        ? stored.join(profile, request.protocolType(), drawn, isNew)
+                                        : completedFuture(refuse.apply(error))),
                         refuse))),
                 why -> {
                     if (!why.isRetryable()) {
@@ -108,20 +109,33 @@ final class Membership {
     }
 
     /**
-     * A consumer that joins forgets the position which would show whether it has processed records that are gone. If the
-     * note of this fails, the group is told again.
+     * A consumer that joins forgets the position which would show whether it has processed records that are gone. So it is
+     * refused until its group has been told. A kafka-go program that waits in a commit meanwhile sees only the error of that.
      */
     private static CompletableFuture<Errors> tellOfLoss(
             Call<JoinGroupRequestData> call, StoredGroup stored, Profile profile, Line line, GroupTicket ticket) {
+        Connection connection = call.connection();
+        connection.refusesCommits = false;
+        if (!ticket.hasNews()) {
+            return completedFuture(Errors.NONE);
+        }
+        var news = new LossNotices.News(call.caller().owner, call.request().groupId(), ticket.news());
+        if (call.broker().lossNotices.hasArrived(news, connection)) {
+            connection.refusesCommits = profile.isKafkaGo();
+            return stored.onTold().thenApply(noted -> Errors.NONE);
+        }
         call.complain("is told that group '" + call.request().groupId()
-                + "' may have processed records which a restore or a forced recovery gave up. Its next join is accepted."
+                + "' may have processed records which a restore or a forced recovery gave up. A later join is accepted."
                 + (stored.exists()
                         ? ""
                         : " If the group is new, run 'braid group accept-new', and then drop the group."));
         if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
-            stored.group.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
+            stored.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
         }
-        return stored.onTold().handle((noted, failure) -> Errors.TOPIC_AUTHORIZATION_FAILED);
+        return stored.settle().thenCompose(written -> call.awaited()).thenApply(waits -> {
+            call.broker().lossNotices.onRefused(news, connection, profile.isKafkaGo());
+            return Errors.TOPIC_AUTHORIZATION_FAILED;
+        });
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {

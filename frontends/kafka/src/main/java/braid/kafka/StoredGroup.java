@@ -10,6 +10,7 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
+import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
@@ -64,7 +65,7 @@ final class StoredGroup {
     private @Nullable CompletableFuture<Void> nextWrite;
 
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
-    private boolean isAware;
+    private Notice notice = Notice.NONE;
     private boolean writing;
     private @Nullable BraidException failure;
 
@@ -86,7 +87,8 @@ final class StoredGroup {
         this.state = stored.state();
         stored.offsets().forEach(this::put);
         Generation last = Generation.decode(stored.state());
-        this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
+        this.group =
+                new Group(loop, members.isEmpty() ? last.withoutMembers() : last, stored.forgottenBefore(), this::save);
         this.memory = newShare.apply(this::close);
         weigh();
     }
@@ -99,13 +101,18 @@ final class StoredGroup {
 
     /** Notes that the group has been told of every restore and recovery so far. */
     CompletableFuture<Void> onTold() {
-        isAware = true;
+        note(Notice.GIVEN);
         return write();
     }
 
-    /** A consumer that can commit has kept its position through any loss, and that has been checked. */
+    /** Stores a group that may be a lost one, and has yet to be told. */
+    void doubt(Member.Profile profile, String type, Line line, long lostAfter) {
+        note(Notice.OWED);
+        group.doubt(profile, type, line, lostAfter);
+    }
+
     CompletableFuture<Void> commit(List<KafkaOffset> committed) {
-        isAware = true;
+        note(Notice.COMMIT);
         return keep(committed);
     }
 
@@ -154,17 +161,17 @@ final class StoredGroup {
 
     /**
      * Starts a rebalance if a guarded member's offset is gone, so that it asks for that and gets the error. sarama would retry
-     * its fetch for ever, and tell only its logger. Offset 0 may be the start of a group that reads well and never commits.
+     * its fetch for ever, and tell only its logger.
+     * kafka-go reports its fetch's error, and a rebalance would leave its program waiting in a commit.
      */
     void watchOffsets(Call<?> call, String memberId) {
         Member member = group.guarded(memberId).orElse(null);
-        if (member == null || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
+        if (member == null || member.profile.isKafkaGo() || loop.nowMicros() - member.checkedAt < CHECK_MICROS) {
             return;
         }
         member.checkedAt = loop.nowMicros();
         List<KafkaOffset> own = group.partitionsOf(member).stream()
                 .flatMap(each -> offsetIn(new TopicPartition(each.feed(), each.stream())).stream())
-                .filter(offset -> offset.offset() > 0)
                 .toList();
         var unused = rebalanceIfAnyIsGone(call, own);
     }
@@ -234,6 +241,10 @@ final class StoredGroup {
         return Optional.ofNullable(failure).map(BraidException::getMessage);
     }
 
+    private void note(Notice more) {
+        notice = more.compareTo(notice) > 0 ? more : notice;
+    }
+
     private void weigh() {
         memory.set(group.bytes() + MEMBER_OVERHEAD_BYTES * group.members().size());
     }
@@ -269,7 +280,16 @@ final class StoredGroup {
     }
 
     private KafkaGroup toRecord() {
-        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state, 0, group.begun(), false);
+        return new KafkaGroup(
+                revision,
+                members,
+                List.copyOf(offsets.values()),
+                state,
+                0,
+                group.begun(),
+                false,
+                group.forgottenBefore(),
+                group.wasDoubted() && offsets.values().stream().allMatch(each -> each.offset() <= 0));
     }
 
     private long bytes() {
@@ -320,12 +340,12 @@ final class StoredGroup {
         }
         writing = true;
         lastWrite = written;
-        boolean endsNews = isAware;
-        isAware = false;
+        Notice shown = notice;
+        notice = Notice.NONE;
         Futures.whenDone(
                 loop,
                 forgetDroppedIfLarge()
-                        .thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket, endsNews))),
+                        .thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket, shown))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

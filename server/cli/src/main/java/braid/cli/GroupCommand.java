@@ -9,6 +9,7 @@ import braid.json.Starts;
 import braid.model.View;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.GroupDoubt;
+import braid.protocol.GroupProtocol.GroupSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -184,9 +185,9 @@ final class GroupCommand {
     static final class AcceptNew extends ClientCommand {
         private static final String EXCEPTION =
                 "The exception is a Kafka group whose join was refused before the acceptance. It goes on counting as lost,"
-                        + " so drop it if it is new.";
+                        + " so drop it if it is new. Such groups: ";
 
-        record Accepted(boolean applied, List<Integer> shards) {}
+        record Accepted(boolean applied, List<Integer> shards, List<String> refused) {}
 
         @Option(names = "--force", description = "Do it.")
         boolean force;
@@ -194,6 +195,10 @@ final class GroupCommand {
         @Override
         void run(BraidClient client) {
             Admin admin = client.admin();
+            List<String> refused = client.await(client.groups().list()).stream()
+                    .filter(GroupSummary::countsAsLost)
+                    .map(GroupSummary::name)
+                    .toList();
             GroupDoubt doubt = client.await(force ? admin.acceptNewGroups() : admin.previewAcceptNewGroups());
             List<Integer> shards = doubt.shards();
             String verdict = force
@@ -203,7 +208,10 @@ final class GroupCommand {
                     ? "No group is in doubt."
                     : "A restore or a recovery may have lost groups of %s.\n%s"
                             .formatted(Words.shards(shards), verdict);
-            output().print(new Accepted(force, shards), doubt.checksum() == 0 ? state : state + "\n" + EXCEPTION);
+            String exception = EXCEPTION + (refused.isEmpty() ? "none" : String.join(", ", refused)) + ".";
+            output().print(
+                            new Accepted(force, shards, refused),
+                            doubt.checksum() == 0 ? state : state + "\n" + exception);
         }
     }
 

@@ -16,9 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** The Kafka consumers of a run: some that come and go by themselves, and perhaps a group whose members crash. */
+/** The Kafka consumers of a run: some that come and go by themselves, and a group whose members crash. */
 final class KafkaReaders implements Readers {
     private static final int LONE_CONSUMERS = 3;
 
@@ -30,11 +29,11 @@ final class KafkaReaders implements Readers {
     private final List<SimHost> machines = new ArrayList<>();
     private final List<SimKafkaConsumer> lone = new ArrayList<>();
     private final List<SimKafkaMember> members = new ArrayList<>();
-    private final List<SimKafkaMember.Team> teams = new ArrayList<>();
+    private final KafkaTeam team;
     private boolean settled;
 
-    /** Keeps their machines in {@code clients}. A group must see every change, so it needs a run that keeps them all. */
-    KafkaReaders(SimCluster cluster, Feed feed, boolean withGroup, List<SimHost> clients, Consumer<String> log) {
+    /** Keeps their machines in {@code clients}. The group must see every change if the run {@code keepsAll}. */
+    KafkaReaders(SimCluster cluster, Feed feed, boolean keepsAll, List<SimHost> clients, Consumer<String> log) {
         this.cluster = cluster;
         this.feed = feed;
         this.partitions = feed.layouts().get(0).streams();
@@ -45,10 +44,8 @@ final class KafkaReaders implements Readers {
             clients.add(machines.get(i));
             lone.add(consumer(i, cluster.random().nextInt(Math.min(2, partitions)), EARLIEST_TIMESTAMP));
         }
-        if (withGroup) {
-            teams.add(new SimKafkaMember.Team(feed, cluster.history.team("kafka", feed.id()), new long[partitions]));
-            IntStream.range(0, cluster.random().nextInt(1, 4)).forEach(seat -> members.add(hire()));
-        }
+        team = KafkaTeam.of(cluster, feed, keepsAll);
+        IntStream.range(0, cluster.random().nextInt(1, 4)).forEach(seat -> members.add(hire()));
     }
 
     /**
@@ -62,6 +59,7 @@ final class KafkaReaders implements Readers {
             int seat = cluster.random().nextInt(members.size());
             log.accept("crashes: " + members.get(seat).host);
             members.get(seat).host.crash();
+            members.get(seat).consumers.forEach(consumer -> consumer.reading.onAbandoned());
             members.set(seat, hire());
             return;
         }
@@ -134,10 +132,14 @@ final class KafkaReaders implements Readers {
         List<SimKafkaConsumer> ofGroup =
                 members.stream().flatMap(member -> member.consumers.stream()).toList();
         long covered = ofGroup.stream().map(each -> each.partition).distinct().count();
-        return (members.isEmpty() || covered == partitions)
-                && Stream.concat(lone.stream(), ofGroup.stream())
-                        .allMatch(each ->
-                                each.isStopped() || each.reading.isCaughtUp(cluster.feed(feed.id()), each.offset()));
+        return team.log().isToldIfDue()
+                && (team.log().isExcused()
+                        || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)))
+                && lone.stream().allMatch(each -> each.isStopped() || isAtTheEnd(each));
+    }
+
+    private boolean isAtTheEnd(SimKafkaConsumer consumer) {
+        return consumer.reading.isCaughtUp(cluster.feed(feed.id()), consumer.offset());
     }
 
     @Override
@@ -150,7 +152,7 @@ final class KafkaReaders implements Readers {
     }
 
     private SimKafkaMember hire() {
-        SimKafkaMember member = new SimKafkaMember(cluster, teams.get(0));
+        SimKafkaMember member = new SimKafkaMember(cluster, team);
         clients.add(member.host);
         return member;
     }

@@ -1,18 +1,24 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
+import static braid.simulation.KafkaTeam.Client.KAFKA_GO;
+import static braid.simulation.KafkaTeam.Client.LIBRDKAFKA;
+import static braid.simulation.KafkaTeam.Client.SARAMA;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.simulation.check.TeamLog;
 import braid.testing.SimHost;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +33,10 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -42,7 +52,6 @@ import org.apache.kafka.common.utils.Utils;
 
 /** A member of a Kafka consumer group. It commits with each heartbeat, and joins anew after any trouble. */
 final class SimKafkaMember {
-    private static final String GROUP = "kafka-team";
     private static final int SESSION_MILLIS = 2_000;
     private static final long HEARTBEAT_MICROS = 300_000;
     private static final Set<Errors> JOIN_AGAIN = Set.of(
@@ -51,30 +60,26 @@ final class SimKafkaMember {
             Errors.ILLEGAL_GENERATION,
             Errors.UNKNOWN_MEMBER_ID);
 
-    /**
-     * What the members of a group share.
-     *
-     * @param committed for each partition, the highest offset whose commit was acknowledged
-     */
-    record Team(Feed feed, TeamLog log, long[] committed) {}
-
     final SimHost host;
     final List<SimKafkaConsumer> consumers = new ArrayList<>();
 
     private final SimCluster cluster;
-    private final Team team;
+    private final KafkaTeam team;
     private final String topic;
     private final SimKafkaClient client;
+    private final Map<Integer, Long> ownCommits = new HashMap<>();
     private String coordinator = "";
     private String id = "";
     private int generation;
+    private int refusedJoins;
 
-    SimKafkaMember(SimCluster cluster, Team team) {
+    SimKafkaMember(SimCluster cluster, KafkaTeam team) {
         this.cluster = cluster;
         this.team = team;
-        this.topic = team.feed.name();
+        this.topic = team.feed().name();
         this.host = cluster.newHost("member");
         this.client = new SimKafkaClient(cluster, host);
+        client.introduceAs(team.client() == LIBRDKAFKA ? "librdkafka" : "");
         host.loop().execute(this::join);
     }
 
@@ -97,7 +102,9 @@ final class SimKafkaMember {
                 done -> host.loop()
                         .schedule(HEARTBEAT_MICROS, () -> keepOn(commit().thenCompose(saved -> heartbeat()))),
                 trouble -> {
+                    noteRefusedFetches();
                     consumers.forEach(SimKafkaConsumer::stop);
+                    consumers.forEach(consumer -> consumer.reading.onAbandoned());
                     consumers.clear();
                     coordinator = trouble.code() == ErrorCode.FENCED ? coordinator : "";
                     host.loop().schedule(coordinator.isEmpty() ? SimKafkaClient.BACKOFF_MICROS : 0, this::join);
@@ -108,7 +115,7 @@ final class SimKafkaMember {
         if (!coordinator.isEmpty()) {
             return completedFuture(null);
         }
-        var request = new FindCoordinatorRequestData().setKey(GROUP);
+        var request = new FindCoordinatorRequestData().setKey(team.name());
         return client.call(client.anyNode(), request, 3, FindCoordinatorResponseData.class)
                 .thenAccept(found -> {
                     require(found.errorCode());
@@ -118,27 +125,40 @@ final class SimKafkaMember {
 
     private CompletableFuture<JoinGroupResponseData> askToJoin() {
         var request = new JoinGroupRequestData()
-                .setGroupId(GROUP)
+                .setGroupId(team.name())
                 .setMemberId(id)
                 .setSessionTimeoutMs(SESSION_MILLIS)
                 .setRebalanceTimeoutMs(SESSION_MILLIS)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
-        ByteBuffer subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic)));
+        ByteBuffer subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic)), (short) 0);
+        subscription.putShort(0, (short) (team.client() == KAFKA_GO ? 1 : 0));
         request.protocols()
                 .add(new JoinGroupRequestProtocol().setName("turns").setMetadata(Utils.toArray(subscription)));
-        return client.call(coordinator, request, 7, JoinGroupResponseData.class);
+        return client.call(coordinator, request, team.client() == KAFKA_GO ? 2 : 7, JoinGroupResponseData.class);
     }
 
     private CompletableFuture<SyncGroupResponseData> sync(JoinGroupResponseData joined) {
         id = joined.memberId();
+        if (joined.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+            if (team.client() != KAFKA_GO || ++refusedJoins % 3 == 0) {
+                team.log().onJoinRefused();
+            }
+            if (team.client() == KAFKA_GO) {
+                client.close();
+            }
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The join was refused.");
+        }
         require(joined.errorCode());
+        refusedJoins = 0;
         generation = joined.generationId();
-        var request =
-                new SyncGroupRequestData().setGroupId(GROUP).setMemberId(id).setGenerationId(generation);
+        var request = new SyncGroupRequestData()
+                .setGroupId(team.name())
+                .setMemberId(id)
+                .setGenerationId(generation);
         int size = joined.members().size();
         for (int seat = 0; seat < size; seat++) {
             List<TopicPartition> share = IntStream.iterate(
-                            seat, next -> next < team.committed.length, next -> next + size)
+                            seat, next -> next < team.committed().length, next -> next + size)
                     .mapToObj(partition -> new TopicPartition(topic, partition))
                     .toList();
             request.assignments()
@@ -155,27 +175,77 @@ final class SimKafkaMember {
                 ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(synced.assignment())).partitions().stream()
                         .map(TopicPartition::partition)
                         .toList();
-        long[] acknowledged = team.committed.clone();
+        long[] acknowledged = team.committed().clone();
         var request = new OffsetFetchRequestData()
-                .setGroupId(GROUP)
+                .setGroupId(team.name())
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(partitions)));
         return client.call(coordinator, request, 7, OffsetFetchResponseData.class)
-                .thenAccept(reply -> {
+                .thenCompose(reply -> {
                     require(reply.errorCode());
+                    List<CompletableFuture<Long>> starts = new ArrayList<>();
                     for (var stored : reply.topics().get(0).partitions()) {
                         require(stored.errorCode());
                         int partition = stored.partitionIndex();
                         long offset = Math.max(0, stored.committedOffset());
-                        check(offset >= acknowledged[partition], "A commit was lost", stored, acknowledged[partition]);
-                        consumers.add(new SimKafkaConsumer(
-                                cluster, host, team.feed, partition, offset, team.log::onProcessed));
+                        check(
+                                offset >= acknowledged[partition] || cluster.history.loss() != null,
+                                "A commit was lost",
+                                stored,
+                                acknowledged[partition]);
+                        starts.add(
+                                team.client() != LIBRDKAFKA
+                                        ? betweenTheEnds(partition, offset)
+                                        : completedFuture(offset));
                     }
+                    return Futures.all(starts);
+                })
+                .thenAccept(starts ->
+                        IntStream.range(0, starts.size()).forEach(i -> consume(partitions.get(i), starts.get(i))));
+    }
+
+    private CompletableFuture<Long> betweenTheEnds(int partition, long offset) {
+        return end(partition, EARLIEST_TIMESTAMP)
+                .thenCombine(
+                        end(partition, LATEST_TIMESTAMP),
+                        (first, last) -> offset < first || offset > last
+                                ? (team.client() == SARAMA ? last : Math.max(first, offset))
+                                : offset);
+    }
+
+    private CompletableFuture<Long> end(int partition, long which) {
+        var asked = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(which);
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic().setName(topic).setPartitions(List.of(asked))));
+        return client.call(coordinator, request, 1, ListOffsetsResponseData.class)
+                .thenApply(reply -> {
+                    var answer = reply.topics().get(0).partitions().get(0);
+                    require(answer.errorCode());
+                    return answer.offset();
                 });
     }
 
+    private void consume(int partition, long start) {
+        int seat = consumers.size();
+        ownCommits.put(partition, start);
+        consumers.add(new SimKafkaConsumer(cluster, host, team.feed(), partition, start, write -> {
+            team.log().onRecord(partition, consumers.get(seat).offset() - 1, write);
+            TeamLog whole = team.whole();
+            if (whole != null) {
+                whole.onProcessed(write);
+            }
+        }));
+    }
+
+    private void noteRefusedFetches() {
+        if (team.client() != SARAMA && consumers.stream().anyMatch(SimKafkaConsumer::isStopped)) {
+            team.log().onOffsetRefused(cluster.trimmableWrites());
+        }
+    }
+
     private CompletableFuture<Void> commit() {
+        noteRefusedFetches();
         List<OffsetCommitRequestPartition> offsets = consumers.stream()
-                .filter(consumer -> consumer.offset() > team.committed[consumer.partition])
+                .filter(consumer -> consumer.offset() > ownCommits.getOrDefault(consumer.partition, 0L))
                 .map(consumer -> new OffsetCommitRequestPartition()
                         .setPartitionIndex(consumer.partition)
                         .setCommittedOffset(consumer.offset()))
@@ -184,7 +254,7 @@ final class SimKafkaMember {
             return completedFuture(null);
         }
         var request = new OffsetCommitRequestData()
-                .setGroupId(GROUP)
+                .setGroupId(team.name())
                 .setMemberId(id)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(offsets)));
@@ -193,15 +263,19 @@ final class SimKafkaMember {
                     for (int i = 0; i < offsets.size(); i++) {
                         require(reply.topics().get(0).partitions().get(i).errorCode());
                         int partition = offsets.get(i).partitionIndex();
-                        team.committed[partition] = Math.max(
-                                team.committed[partition], offsets.get(i).committedOffset());
+                        ownCommits.put(partition, offsets.get(i).committedOffset());
+                        team.log().onCommitted(partition, offsets.get(i).committedOffset());
+                        team.committed()[partition] = Math.max(
+                                team.committed()[partition], offsets.get(i).committedOffset());
                     }
                 });
     }
 
     private CompletableFuture<Void> heartbeat() {
-        var request =
-                new HeartbeatRequestData().setGroupId(GROUP).setMemberId(id).setGenerationId(generation);
+        var request = new HeartbeatRequestData()
+                .setGroupId(team.name())
+                .setMemberId(id)
+                .setGenerationId(generation);
         return client.call(coordinator, request, 4, HeartbeatResponseData.class)
                 .thenAccept(reply -> require(reply.errorCode()));
     }
@@ -212,6 +286,11 @@ final class SimKafkaMember {
         if (JOIN_AGAIN.contains(error)) {
             id = error == Errors.UNKNOWN_MEMBER_ID ? "" : id;
             throw new BraidException(ErrorCode.FENCED, error.name());
+        }
+        if (error == Errors.TOPIC_AUTHORIZATION_FAILED || error == Errors.OFFSET_OUT_OF_RANGE) {
+            check(team.whole() == null, "A good offset was refused", this, error);
+            team.log().onOffsetRefused(cluster.trimmableWrites());
+            throw new BraidException(ErrorCode.UNAVAILABLE, error.name());
         }
         check(error == Errors.NONE, "A good member was refused", this, error);
     }

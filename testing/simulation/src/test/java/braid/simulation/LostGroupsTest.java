@@ -15,6 +15,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.View;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
+import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -122,6 +123,10 @@ final class LostGroupsTest extends Story {
         world.await(client.admin().acceptNewGroups());
 
         assertThat(kafkaStartOf(inLostShard)).isZero();
+        assertThat(world.await(client.groups().list()))
+                .filteredOn(GroupSummary::countsAsLost)
+                .extracting(GroupSummary::name)
+                .containsExactly(inLostShard);
     }
 
     @Test
@@ -305,9 +310,9 @@ final class LostGroupsTest extends Story {
                 .setRebalanceTimeoutMs(10_000);
         var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("changes")));
         join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
-        return Errors.forCode(
-                world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 3, JoinGroupResponseData.class))
-                        .errorCode());
+        var answer = world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 3, JoinGroupResponseData.class));
+        kafka.close();
+        return Errors.forCode(answer.errorCode());
     }
 
     private long kafkaStartOf(String group) {

@@ -1,0 +1,86 @@
+package braid.simulation.check;
+
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
+import static braid.simulation.check.Promises.require;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a Kafka group was given, committed and was told, in a run that may trim or lose changes. No commit may carry it past
+ * a record that no member got. If any member got a lost change, one must get an error before the group commits a newer one.
+ */
+public final class KafkaGroupLog {
+    private record Delivery(int partition, Write write) {}
+
+    private final History history;
+    private final List<Delivery> deliveries = new ArrayList<>();
+    private final Map<Integer, BitSet> positions = new HashMap<>();
+    private final Map<Integer, Integer> firstCommits = new HashMap<>();
+    private final BitSet wentOnUntold = new BitSet();
+    private boolean isTold;
+    private boolean isStopped;
+
+    public KafkaGroupLog(History history) {
+        this.history = history;
+    }
+
+    public void onRecord(int partition, long offset, Write write) {
+        deliveries.add(new Delivery(partition, write));
+        positionsIn(partition).set((int) (offset % SHIFT_STEP));
+    }
+
+    public void onCommitted(int partition, long offset) {
+        int position = (int) (offset % SHIFT_STEP);
+        int missed = positionsIn(partition).nextClearBit(firstCommits.computeIfAbsent(partition, none -> position));
+        require(missed >= position || isTraceless(), "A Kafka group skipped a record", partition, missed, offset);
+        if (offset >= LEAST_JUMP && !isTold) {
+            wentOnUntold.set(partition);
+        }
+    }
+
+    /** A member's program has seen the error of a join. */
+    public void onJoinRefused() {
+        require(history.loss() != null, "A Kafka group was told of a loss, and there was none");
+        isTold = true;
+    }
+
+    /** A member's program has seen an error for an offset, which lasts until someone moves the group. */
+    public void onOffsetRefused(int trimmableWrites) {
+        require(history.loss() != null || trimmableWrites > 0, "A Kafka group was refused a good offset");
+        isTold = true;
+        isStopped = true;
+    }
+
+    public boolean isTold() {
+        return isTold;
+    }
+
+    /** Returns whether the group need not read to the end. */
+    public boolean isExcused() {
+        return isStopped || isTraceless();
+    }
+
+    /** Returns whether the group has had the error that it is owed, if any. Call it once the lost writes are known. */
+    public boolean isToldIfDue() {
+        List<Delivery> lost = deliveries.stream()
+                .filter(each -> each.write.lost && !isTraceless())
+                .toList();
+        lost.forEach(
+                each -> require(!wentOnUntold.get(each.partition), "A Kafka group went on from a lost change", each));
+        return isTold || lost.isEmpty();
+    }
+
+    private BitSet positionsIn(int partition) {
+        return positions.computeIfAbsent(partition, none -> new BitSet());
+    }
+
+    private boolean isTraceless() {
+        Loss loss = history.loss();
+        return loss != null && loss.isTraceless();
+    }
+}
