@@ -69,6 +69,17 @@ public final class GroupWorker implements Source {
 
     @Override
     public @Nullable Batch poll() {
+        try {
+            return take();
+        } catch (BraidException why) {
+            if (why.code() == ErrorCode.CURSOR_UNSAFE) {
+                gate.execute(membership::acknowledgeLoss);
+            }
+            throw why;
+        }
+    }
+
+    private @Nullable Batch take() {
         if (left != null) {
             throw new BraidException(ErrorCode.CLOSED, "The worker has left its group.");
         }

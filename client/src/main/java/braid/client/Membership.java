@@ -41,9 +41,13 @@ final class Membership {
     private boolean joined;
     private boolean syncIsDue;
     private boolean leaving;
-    private boolean heardOfLoss;
     private @Nullable CompletableFuture<Void> left;
     private @Nullable BraidException ended;
+
+    /** The request that the coordinator refused for a loss, until the program has had that error. */
+    private @Nullable Sync unsafe;
+
+    private CompletableFuture<?> lossAcknowledged = CompletableFuture.completedFuture(null);
     private volatile long leaseEnd = Long.MIN_VALUE;
     private volatile int recoveries;
 
@@ -99,6 +103,9 @@ final class Membership {
         if (left != null) {
             return left; // The leave commits all that is done.
         } else if (!joined) {
+            if (!leaving && !held.isEmpty()) {
+                acknowledgeLoss();
+            }
             return held.isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(ended != null ? ended : fenced());
@@ -111,8 +118,30 @@ final class Membership {
 
     CompletableFuture<Void> leave(List<Holding> held) {
         leaving = true;
-        left = commit(held);
+        CompletableFuture<Void> committed = commit(held);
+        left = lossAcknowledged.thenCompose(sent -> committed);
         return left;
+    }
+
+    /**
+     * Tells the coordinator that its {@code CURSOR_UNSAFE} has reached the program. Otherwise the group stops once this worker has
+     * dropped out, since nobody may know of the loss.
+     */
+    void acknowledgeLoss() {
+        Sync refused = unsafe;
+        unsafe = null;
+        if (refused != null && !nodes.isClosed()) {
+            Sync again = new Sync(
+                    refused.group(),
+                    refused.member(),
+                    Purpose.COMMIT,
+                    refused.revision(),
+                    refused.streams(),
+                    refused.reports(),
+                    refused.known(),
+                    Integer.MAX_VALUE);
+            lossAcknowledged = nodes.call(again, options.reading.via).handle((synced, refusal) -> true);
+        }
     }
 
     private void sync() {
@@ -131,7 +160,7 @@ final class Membership {
                 holdings.streamsKnown(),
                 holdings.reports(),
                 logEnd,
-                heardOfLoss ? Integer.MAX_VALUE : recoveries);
+                recoveries);
         // The reports say nothing of a stream that is known to be gone.
         List<Commit> hopeless = commits.stream()
                 .filter(commit -> holdings.isAnyFenced(commit.held))
@@ -159,6 +188,7 @@ final class Membership {
                 },
                 refusal -> {
                     if (number == latest && joined) {
+                        unsafe = refusal.code() == ErrorCode.CURSOR_UNSAFE ? sync : null;
                         onRefused(refusal);
                     }
                 });
@@ -170,7 +200,6 @@ final class Membership {
         }
         revision = synced.revision();
         logEnd = synced.logEnd();
-        heardOfLoss = false;
         boolean hadLease = hasLease();
         boolean news = holdings.apply(synced) || synced.recoveries() != recoveries;
         recoveries = synced.recoveries();
@@ -194,15 +223,12 @@ final class Membership {
             });
             return;
         }
-        if (why.code() == ErrorCode.CURSOR_UNSAFE && !heardOfLoss) {
-            // Asking again shows that the refusal has reached the worker, so the group need not stop for it.
-            heardOfLoss = true;
-            syncSoon();
-            return;
-        }
         joined = false;
         holdings.fenceAll();
         intake.inbox.nudge();
+        if (!leaving && !commits.isEmpty()) {
+            acknowledgeLoss();
+        }
         settle(List.copyOf(commits), why);
         if (why.code() == ErrorCode.FENCED) {
             member = newMember();

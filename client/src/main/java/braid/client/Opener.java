@@ -102,7 +102,9 @@ final class Opener {
     private long knownIdentity() {
         List<Cursor> cursors = options.start.cursors;
         boolean needsNoLayout = cursors.size() == 1 && cursors.get(0).stream() < 0 && !options.untilNow;
-        return needsNoLayout ? cursors.get(0).feedIdentity() : 0;
+        return needsNoLayout || (options.cachedFeed && !cursors.isEmpty())
+                ? cursors.get(0).feedIdentity()
+                : 0;
     }
 
     private CompletableFuture<List<Cursor>> cursors(Described described, List<Integer> streams) {

@@ -15,6 +15,7 @@ public final class ReadOptions {
     final String feed;
     Start start = Start.earliest();
     boolean untilNow;
+    boolean cachedFeed;
     String group = "";
     List<String> via = List.of();
     int bufferBytes = DEFAULT_BUFFER_BYTES;
@@ -67,6 +68,12 @@ public final class ReadOptions {
     /** Reads streams as the feed's first layout had them, whatever has moved since. They have no hand-offs. */
     public ReadOptions firstLayout() {
         firstLayout = true;
+        return this;
+    }
+
+    /** Opens from cursors without asking the catalog's leader. What is read is the same, but {@link Reader#feed()} may lack recent moves. */
+    public ReadOptions cachedFeed() {
+        cachedFeed = true;
         return this;
     }
 

@@ -143,6 +143,7 @@ record Query(
                 .from(start)
                 .via(site.context.nodeAddress())
                 .bufferBytes(bufferBytes());
+        worker.ifPresent(id -> options.cachedFeed());
         stream.ifPresent(options::streams);
         partition.ifPresent(options::partition);
         return untilNow ? options.untilNow() : options;

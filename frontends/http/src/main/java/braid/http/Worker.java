@@ -209,8 +209,9 @@ final class Worker {
 
     private CompletableFuture<Synced> sync(Purpose purpose, int streams, List<Report> reports) {
         BraidClient client = exchange.client();
+        int recoveries = purpose == Purpose.LEAVE ? 0 : recoveriesAtStart; // Few programs look at the answer to that.
         long sentAt = site.loop.nowMicros();
-        return client.call(new Sync(group, id.member(), purpose, 0, streams, reports, id.joined(), recoveriesAtStart))
+        return client.call(new Sync(group, id.member(), purpose, 0, streams, reports, id.joined(), recoveries))
                 .exceptionallyCompose(this::refuse)
                 .thenApply(synced -> {
                     leaseEnd = Math.max(leaseEnd, sentAt + synced.sessionMillis() * 1000L);

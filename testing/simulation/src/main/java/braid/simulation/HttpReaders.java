@@ -19,7 +19,7 @@ final class HttpReaders implements Readers {
     private final List<SimHttpTeam> teams = new ArrayList<>();
 
     /** Keeps their machines in {@code clients}. Both programs begin with the same view, and so share its pages. */
-    HttpReaders(SimCluster cluster, Feed feed, boolean withTeam, List<SimHost> clients) {
+    HttpReaders(SimCluster cluster, Feed feed, List<SimHost> clients) {
         this.cluster = cluster;
         this.random = cluster.random();
         int stream = random.nextInt(View.WHOLE_FEED, feed.streams());
@@ -30,7 +30,7 @@ final class HttpReaders implements Readers {
             programs.add(http);
             present.add(new SimHttpReader(cluster, http, feed, stream, "earliest", false));
         }
-        if (withTeam && random.nextBoolean()) {
+        if (random.nextBoolean()) {
             teams.add(new SimHttpTeam(cluster, feed, random.nextInt(4), clients));
         }
     }

@@ -2,25 +2,30 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import braid.group.Groups;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.simulation.check.TeamLog;
+import braid.simulation.check.TeamLosses;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A group that reads a feed from its start over HTTP: as workers that share its streams, or as one program that follows
  * the whole feed. Beside each key's order, it checks that nothing committed comes again, and that no commit passes under an
- * epoch which another worker has seen replaced.
+ * epoch which another worker has seen replaced. A team's only worker must have everything when it is told that it has finished.
  */
 final class SimHttpTeam {
     private static final String GROUP = "/v1/groups/http-team";
@@ -31,10 +36,13 @@ final class SimHttpTeam {
     private final boolean whole;
     private final List<SimHost> clients;
     private final TeamLog log;
+    private final TeamLosses losses;
     private final List<Worker> workers = new ArrayList<>();
     private final Set<Write> processed = new HashSet<>();
+    private final Set<Write> committedWrites = new HashSet<>();
     private final Map<Integer, Cursor> committed = new HashMap<>();
     private final Map<Integer, Long> epochs = new HashMap<>();
+    private int workersHired;
 
     /** Starts the workers, or with none the one program, and keeps their machines in {@code clients}. */
     SimHttpTeam(SimCluster cluster, Feed feed, int size, List<SimHost> clients) {
@@ -43,7 +51,8 @@ final class SimHttpTeam {
         this.feed = feed;
         this.whole = size == 0;
         this.clients = clients;
-        this.log = cluster.history.team("http-team", feed.id());
+        this.losses = new TeamLosses(cluster.history, Groups.shardOf("http-team", cluster.plan.shards()));
+        this.log = cluster.history.team("http-team", feed.id()).with(losses);
         while (workers.size() < Math.max(1, size)) {
             workers.add(new Worker());
         }
@@ -65,14 +74,31 @@ final class SimHttpTeam {
     }
 
     boolean isCaughtUp() {
+        return !losses.isOwedANotice()
+                && (log.hasStopped() || unprocessed().findAny().isEmpty());
+    }
+
+    private Stream<Write> unprocessed() {
         return cluster.history.writes().stream()
-                .noneMatch(write ->
-                        write.isAcknowledged() && feed.tables().contains(write.table()) && !processed.contains(write));
+                .filter(write -> TeamLog.isDue(write)
+                        && !processed.contains(write)
+                        && feed.tables().contains(write.table()));
+    }
+
+    private boolean mayHaveExpired() {
+        return cluster.prunedThrough(feed.id()) > 0
+                || !committedWrites.containsAll(cluster.history.writes().subList(0, cluster.trimmableWrites()));
+    }
+
+    /** The earliest change would pass over what is trimmed before the first worker has joined. */
+    private String start() {
+        return cluster.plan.trims() ? Instant.EPOCH.toString() : "earliest";
     }
 
     @Override
     public String toString() {
-        return "an HTTP team of " + (whole ? "the whole feed" : workers.size() + " workers") + " at " + committed;
+        return "an HTTP team of " + (whole ? "the whole feed" : workers.size() + " workers") + " at " + committed
+                + (losses.isOwedANotice() ? ", which lacks notice of a loss" : "");
     }
 
     private final class Worker {
@@ -80,19 +106,24 @@ final class SimHttpTeam {
         boolean leaving;
         boolean slow;
         private String id = "";
+        private boolean joinedBeforeBackup;
 
         Worker() {
+            workersHired++;
             clients.add(http.host);
             http.later(whole ? this::read : this::join);
         }
 
         private void join() {
+            joinedBeforeBackup = cluster.history.loss() == null;
             http.call(
                     "POST " + GROUP + "/workers",
-                    "{\"feed\":\"%s\",\"session\":\"2s\"}".formatted(feed.name()),
+                    "{\"feed\":\"%s\",\"session\":\"2s\",\"from\":\"%s\"}".formatted(feed.name(), start()),
                     made -> {
-                        id = made.required("worker").asText();
-                        read();
+                        if (!isRefused(made)) {
+                            id = made.required("worker").asText();
+                            read();
+                        }
                     });
         }
 
@@ -103,28 +134,51 @@ final class SimHttpTeam {
             }
             Map<Integer, Cursor> committedBefore = Map.copyOf(committed);
             String request = "GET /v1/feeds/%s/changes?group=http-team&wait=2s&limit=%d%s"
-                    .formatted(feed.name(), cluster.pick(List.of(20, 1000)), whole ? "" : "&worker=" + id);
+                    .formatted(
+                            feed.name(),
+                            cluster.pick(List.of(20, 1000)),
+                            whole ? "&from=" + start() : "&worker=" + id + "&until_now=" + (random.nextInt(4) == 0));
+            List<Write> due = workersHired == 1 && !whole ? unprocessed().toList() : List.of();
             http.call(request, "", page -> {
-                if (isFenced(page)) {
+                if (isRefused(page)) {
                     return;
                 }
                 page.at("/commit/streams").forEach(held -> epochs.merge(streamOf(held), epochOf(held), Math::max));
                 long micros = random.nextLong(slow ? 5_000_000 : 60_000);
                 slow = false;
                 http.host.loop().schedule(micros, () -> {
-                    page.required("changes").forEach(change -> process(change, committedBefore));
+                    page.required("changes").forEach(change -> process(change, page, committedBefore));
+                    check(
+                            !page.required("finished").asBoolean()
+                                    || cluster.history.loss() != null
+                                    || processed.containsAll(due),
+                            "A worker was told that it had finished, and lacks a change",
+                            page);
                     commit(page);
                 });
             });
         }
 
-        private void process(JsonNode change, Map<Integer, Cursor> committedBefore) {
+        private void process(JsonNode change, JsonNode page, Map<Integer, Cursor> committedBefore) {
             Cursor cursor = SimHttp.cursorOf(change);
             Cursor checkpoint = committedBefore.get(cursor.stream());
-            check(checkpoint == null || checkpoint.compareTo(cursor) < 0, "A committed change came again", change);
+            check(
+                    checkpoint == null || checkpoint.compareTo(cursor) < 0 || losses.mayHaveLostCheckpoints(),
+                    "A committed change came again",
+                    change);
             Write write = http.identify(change);
             processed.add(write);
-            log.onProcessed(write);
+            log.onProcessed(write, cursor.position());
+            String member = id;
+            boolean isInBackup = joinedBeforeBackup;
+            // A worker keeps only its id, and one that the snapshot has too cannot show a rollback.
+            BooleanSupplier isGone =
+                    () -> !workers.contains(this) || !id.equals(member) || (isInBackup && losses.wasRolledBack());
+            for (JsonNode held : page.at("/commit/streams")) {
+                if (streamOf(held) == cursor.stream()) {
+                    losses.onProcessed(write, cursor.position(), epochOf(held), isGone);
+                }
+            }
         }
 
         private void commit(JsonNode page) {
@@ -137,8 +191,12 @@ final class SimHttpTeam {
                     ? "{\"feed\":\"%s\",\"cursor\":\"%s\"}".formatted(feed.name(), SimHttp.cursorOf(page))
                     : page.required("commit").toString();
             http.call("POST " + GROUP + "/checkpoints", body, answer -> {
-                if (!isFenced(answer)) {
-                    check(!outdated, "A worker committed a stream that another had been given", body);
+                if (!isRefused(answer)) {
+                    check(
+                            !outdated || losses.mayHaveLostCheckpoints(),
+                            "A worker committed a stream that another had been given",
+                            body);
+                    page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
                     places.stream()
                             .map(SimHttp::cursorOf)
                             .forEach(at ->
@@ -148,10 +206,18 @@ final class SimHttpTeam {
             });
         }
 
-        private boolean isFenced(JsonNode answer) {
+        /** A fenced worker joins anew. One that is refused otherwise stops, and must have a reason. */
+        private boolean isRefused(JsonNode answer) {
             ErrorCode error = SimHttp.errorIn(answer);
-            if (error != null) {
+            if (error == ErrorCode.CURSOR_UNSAFE) {
+                losses.onTold();
+                log.onStopped();
+            } else if (error == ErrorCode.CURSOR_EXPIRED) {
+                check(mayHaveExpired(), "A checkpoint expired, though all that is old enough was committed", answer);
+                log.onStopped();
+            } else if (error != null) {
                 check(error == ErrorCode.FENCED && !whole, "A good worker was refused for good", answer);
+                id = "";
                 join();
             }
             return error != null;

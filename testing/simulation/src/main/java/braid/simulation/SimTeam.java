@@ -10,6 +10,7 @@ import braid.client.CursorStore;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
+import braid.group.Groups;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -18,6 +19,7 @@ import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.simulation.check.TeamLog;
+import braid.simulation.check.TeamLosses;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import java.time.Duration;
@@ -40,6 +42,7 @@ final class SimTeam {
     private final Feed feed;
     private final @Nullable Database database;
     private final Set<Write> processed = new HashSet<>();
+    private final TeamLosses losses;
     private TeamLog log;
 
     SimTeam(SimCluster cluster, String name, Feed feed, boolean ownCursors) {
@@ -47,7 +50,8 @@ final class SimTeam {
         this.name = name;
         this.feed = feed;
         this.database = ownCursors ? new Database() : null;
-        this.log = cluster.history.team(name, feed.id());
+        this.losses = new TeamLosses(cluster.history, Groups.shardOf(name, cluster.plan.shards()));
+        this.log = cluster.history.team(name, feed.id()).with(losses);
     }
 
     Worker addWorker(UnaryOperator<GroupOptions> choice) {
@@ -55,7 +59,8 @@ final class SimTeam {
         Start start = cluster.plan.trims() ? Start.afterStamp(Stamps.NONE) : Start.earliest();
         GroupOptions options =
                 GroupOptions.of(name, feed.name()).startingAt(start).sessionTimeout(SESSION);
-        Worker worker = new Worker(choice.apply(database == null ? options : options.ownCursors(database)));
+        Worker worker = new Worker(choice.apply(
+                database == null ? options : options.ownCursors(database).minEpoch(database.highestEpoch() + 1)));
         workers.add(worker);
         return worker;
     }
@@ -75,18 +80,18 @@ final class SimTeam {
     }
 
     boolean isCaughtUp() {
-        return log.hasExpired() || firstMissing() == null;
+        return !losses.isOwedANotice() && (log.hasStopped() || firstMissing() == null);
     }
 
     @Override
     public String toString() {
-        return name + " with " + workers + " lacks " + firstMissing();
+        return name + " with " + workers + " lacks " + (losses.isOwedANotice() ? "notice of a loss" : firstMissing());
     }
 
     private @Nullable Write firstMissing() {
         return cluster.history.writes().stream()
                 .filter(write ->
-                        write.isAcknowledged() && feed.tables().contains(write.table()) && !processed.contains(write))
+                        TeamLog.isDue(write) && feed.tables().contains(write.table()) && !processed.contains(write))
                 .findFirst()
                 .orElse(null);
     }
@@ -98,8 +103,11 @@ final class SimTeam {
         private @Nullable GroupWorker member;
         private boolean stalled;
 
+        /** By stream, the epoch of the last batch, for as long as the worker has the stream. */
+        private final Map<Integer, Long> held = new HashMap<>();
+
         private Worker(GroupOptions options) {
-            this.options = options;
+            this.options = options.onLost(held::remove);
             join();
         }
 
@@ -153,9 +161,9 @@ final class SimTeam {
                     return;
                 }
                 if (database == null) {
-                    batch.forEach(this::process);
+                    process(batch);
                 } else if (database.save(batch)) {
-                    batch.forEach(this::process);
+                    process(batch);
                     reportDone(member, batch.cursor());
                 }
             }
@@ -171,19 +179,35 @@ final class SimTeam {
         }
 
         private void onEnded(BraidException why) {
-            check(
-                    why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
-                    "A worker was refused for good",
-                    why.code(),
-                    why);
+            switch (why.code()) {
+                case CURSOR_UNSAFE -> losses.onTold();
+                case NOT_FOUND -> check(losses.mayHaveLostCheckpoints(), "A worker's group has gone", why);
+                default ->
+                    check(
+                            why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
+                            "A worker was refused for good",
+                            why.code(),
+                            why);
+            }
             member = null;
-            log.onExpired();
+            log.onStopped();
         }
 
-        private void process(Change change) {
-            Write write = cluster.identify(change);
-            check(processed.add(write) || database == null, "A fenced database got a change twice", name, write);
-            log.onProcessed(write);
+        /** A database keeps its cursors, whatever becomes of the worker. */
+        private void process(Batch batch) {
+            int stream = batch.stream();
+            long epoch = batch.epoch();
+            held.put(stream, epoch);
+            for (Change change : batch) {
+                Write write = cluster.identify(change);
+                check(processed.add(write) || database == null, "A fenced database got a change twice", name, write);
+                log.onProcessed(write, change.cursor().position());
+                losses.onProcessed(
+                        write,
+                        change.cursor().position(),
+                        epoch,
+                        () -> database == null && (!workers.contains(this) || held.getOrDefault(stream, 0L) != epoch));
+            }
         }
 
         private void reportDone(GroupWorker to, Cursor cursor) {
@@ -203,6 +227,10 @@ final class SimTeam {
         public @Nullable Cursor gained(int stream, long epoch) {
             epochs.merge(stream, epoch, Math::max);
             return cursors.get(stream);
+        }
+
+        long highestEpoch() {
+            return epochs.values().stream().max(Long::compare).orElse(0L);
         }
 
         /** Saves a batch's cursor, unless another worker has taken its stream. */

@@ -100,12 +100,11 @@ public final class Simulation {
             scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
             scatter(pick(0, 1), stormMicros, operator::addFeed);
         }
-        // A team must see every change. The library's may be told instead that one was trimmed.
+        // A Kafka team must see every change. The others may be told instead that one was trimmed or lost.
         boolean withTeams = !cluster.plan.trims() && !disastrous;
-        List<Readers> others =
-                new ArrayList<>(!disastrous ? List.of(new Turnover(cluster, changes, clients, log)) : List.of());
+        List<Readers> others = new ArrayList<>(List.of(new Turnover(cluster, changes, clients, log)));
         others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
-        others.add(new HttpReaders(cluster, changes, withTeams, clients));
+        others.add(new HttpReaders(cluster, changes, clients));
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {

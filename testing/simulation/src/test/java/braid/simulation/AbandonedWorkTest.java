@@ -83,6 +83,21 @@ final class AbandonedWorkTest extends Story {
         assertToldBeforeANewerChange(join(options(2)));
     }
 
+    /** The refusal of a leave is only logged. */
+    @Test
+    void soIsTheSuccessorOfOneThatClosedJustAfterARestore() {
+        start(3, 2, 20, 2);
+        GroupWorker worker = join(GroupOptions.of(http.group, "changes").startingAt(Start.earliest()));
+        var backup = backUp();
+        http.put(1, "lost");
+        process(worker, "lost");
+        restore(backup, Duration.ZERO);
+        world.await(worker.leave().handle((left, refusal) -> true));
+        http.put(1, "newer");
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(join(options(2)), "newer"));
+    }
+
     @Test
     void aCrashBeforeTheLostChangesWereWrittenStopsNobody() {
         start(6, 2, 20, 2);

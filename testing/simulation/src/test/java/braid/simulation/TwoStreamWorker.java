@@ -2,25 +2,26 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.group.Groups;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
-import java.util.stream.IntStream;
 
 /** Begins stories about shard 1, with an HTTP worker whose group, node and other stream are those of shard 0. */
 final class TwoStreamWorker {
-    final String group = IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> "team" + i)
-            .filter(name -> Groups.shardOf(name, 2) == 0)
-            .findFirst()
-            .orElseThrow();
-
+    final String group;
     private final Story story;
+    private final int node;
 
     TwoStreamWorker(Story story) {
+        this(story, 0);
+    }
+
+    /** Makes one whose group and node are those of any shard. */
+    TwoStreamWorker(Story story, int shard) {
         this.story = story;
+        this.group = LostGroupsTest.groupIn(shard, "team");
+        this.node = 3 * shard;
     }
 
     /** Returns the request for a page, once the stream of shard 1 has expired. */
@@ -105,7 +106,7 @@ final class TwoStreamWorker {
     }
 
     JsonNode call(String request, String body) {
-        StringBuilder heard = HttpCutTest.ask(story.cluster, 0, request, body);
+        StringBuilder heard = HttpCutTest.ask(story.cluster, node, request, body);
         story.await(() -> heard.toString().contains("}\n"));
         return SimHttp.parse(heard.substring(heard.indexOf("{")));
     }

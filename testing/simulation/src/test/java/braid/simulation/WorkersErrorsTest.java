@@ -2,6 +2,11 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
+import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
 import braid.group.CoordinatorProtocol.FindExpired;
 import braid.group.CoordinatorProtocol.ReadTrimmed;
 import braid.model.ErrorCode;
@@ -56,6 +61,53 @@ final class WorkersErrorsTest extends Story {
         awaitHealth();
         save(keyIn(1));
         take(read, 1);
+    }
+
+    @Test
+    void norIfTheBacklogSpansResizes() {
+        start(6, 2, 200, 8);
+        String read = worker.join("1h") + "&limit=1";
+        String twin = LostGroupsTest.groupIn(0, "java");
+        world.await(cluster.operator.groups().checkpoints(twin, "changes", Start.earliest()));
+        save(200, i -> "key" + i);
+        for (int streams : List.of(5, 3)) {
+            world.await(cluster.operator.admin().resize("changes", streams));
+            save(200, i -> "key" + i);
+            pass(6);
+        }
+        cluster.replicasOf(1).subList(0, 2).forEach(node -> node.host.crash());
+        pass(3);
+
+        List<Change> readable = new ArrayList<>();
+        GroupWorker java = world.await(cluster.operator.joinAsync(GroupOptions.of(twin, "changes")));
+        java.onReady(() -> {
+            for (Batch batch = java.poll(); batch != null; batch = java.poll()) {
+                readable.addAll(batch.changes());
+            }
+        });
+        pass(3);
+        assertThat(readable).hasSizeGreaterThan(50);
+
+        for (int got = 0, pages = 0; got < readable.size(); pages++) {
+            long began = world.nowMicros();
+            JsonNode page = worker.call(read, "");
+            assertThat(world.nowMicros() - began).isLessThan(200_000);
+            assertThat(pages).as("pages, of which those at hand-offs are empty").isLessThan(readable.size() + 20);
+            got += page.required("changes").size();
+            assertThat(SimHttp.errorIn(worker.commit(page))).isNull();
+        }
+    }
+
+    @Test
+    void norIfTheCatalogIsDownToo() {
+        start(6, 2, 20, 2);
+        TwoStreamWorker other = new TwoStreamWorker(this, 1);
+        String read = other.join("1h") + "&limit=1";
+        save(10, i -> keyIn(1));
+        cluster.replicasOf(0).subList(0, 2).forEach(node -> node.host.crash());
+        pass(3);
+
+        assertThat(take(other, read, 10)).as("slow pages").isZero();
     }
 
     @Test
@@ -177,6 +229,10 @@ final class WorkersErrorsTest extends Story {
 
     /** Reads and commits pages of one change each, and returns how many took over 200 ms. */
     private int take(String read, int pages) {
+        return take(worker, read, pages);
+    }
+
+    private int take(TwoStreamWorker worker, String read, int pages) {
         int slow = 0;
         for (int i = 0; i < pages; i++) {
             long began = world.nowMicros();
