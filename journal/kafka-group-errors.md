@@ -1,0 +1,43 @@
+# Errors that a Kafka group's program really sees
+
+## Expiry
+
+Braid relied on refusing the fetch. sarama and kafka-go first compare their offset with ListOffsets, and move it. A default sarama group at offset 10, with 0 to 99 expired and 100 to 149 kept, went on at 150.
+
+| Option | Verdict |
+| --- | --- |
+| Report an earliest offset below every real one, meaning "whatever is kept" | It would cover kafka-go without a group too, but makes `ReadFirstOffset` false. Not built. |
+| Refuse OffsetFetch for everybody | Tools could not show or reset the group, and Java programs could not seek past the expiry. |
+| **Refuse it for members of clients that are not known to be safe** | Chosen. |
+
+That alone leaves a running kafka-go reader, which compares again at each reconnection, and a running sarama, which hides the errors of fetches. So a commit that advances by more than one checks the
+offset that it replaces, and heartbeats check every 10 s.
+
+Two guesses were wrong:
+
+- The heartbeat's check first made kafka-go rebalance too. On a real cluster its program then hung with no error: `ReadMessage` waits in a commit while there is no generation, and hears of failed joins
+  only while it waits for a record. kafka-go reports the errors of fetches itself, so it is left alone.
+- The check first spared offset 0, for programs that never commit. The simulation found a sarama member that stood still there for good (seed 521063 at the time).
+
+## Lost history
+
+Kafka groups had been left out of the simulation's runs with trims or losses. With them in, 3 of 300 seeds showed a group that went on from a lost change with no error, and 3 more did not finish. The code had these holes:
+
+| Hole | Now |
+| --- | --- |
+| Only a recovery of the group's own shard was told. | So is one of any shard of its topics. |
+| A member that joined during the outage never joined again. | The group stores the stamp of its last join. If that is above the safe point, its memberships end. |
+| Any commit ended the notice. | Only commits beyond the gap in every assigned partition do. |
+| A refusal counted once it was stored, though its answer might be lost. | It counts on a sign that it arrived. |
+| kafka-go reports only each third failed join, and only to a program that waits for a record. | Its joins are refused for 15 s, and then its first commit. |
+| kafka-go declares version 1 of a subscription and sends version 0. | Braid reads version 0, as Kafka does. |
+
+The simplest rule, to stop every group at every recovery, would have given an error to running consumers that provably lost nothing. The other extreme, to tell only groups that did read a lost change, cannot be had:
+a join carries no position, and the survivors do not know what was lost. Offsets are judged by their era and not by `LossJudge`, since they have no room for a term.
+
+## Starts and commits in an outage
+
+A group that joined while a shard was silent now stores how far that shard's survivors had come. If they have more in a later outage, it waits. Before, it compared stamps with the time of its join.
+
+A commit in an outage is compared with the survivors' count, which proves most at once. For the rest, keeping the last checked offset and handing that out was considered. It repeats records with no error, so the group waits instead.
+Once the shards are back, such an offset is still judged by stamps: a survivor may lag, so its count would take back sound commits.
