@@ -1,50 +1,66 @@
 package braid.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
-import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.FindSilentNodes;
 import braid.protocol.AdminProtocol.GetStatus;
-import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.SilentNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Looks from the operator's side at the nodes that a forced recovery would give up. To a survivor, nodes that are cut off
- * look dead. They may still have a majority, and would go on acknowledging writes that are then lost.
+ * Looks from the operator's side at the nodes that the cluster does not reach. To a survivor, nodes that are cut off look
+ * dead. They would not hear of a forced recovery: they could go on acknowledging writes that the cluster lacks, and giving
+ * newer changes to a reader of lost ones.
  */
 final class MissingNodes {
     private MissingNodes() {}
 
-    /** Fails with {@code CONFLICT} if one of them answers, and sees a leader where it does not see the survivor. */
-    static CompletableFuture<?> requireStopped(BraidClient client, List<Recovered> plan) {
-        return Futures.all(plan.stream()
-                .flatMap(step -> step.silent().stream())
-                .distinct()
-                .map(address -> client.callAside(address, new GetStatus())
-                        .handle((status, silence) -> silence == null ? shardsLedIn(status, plan) : List.<Integer>of())
-                        .thenAccept(led -> {
-                            if (!led.isEmpty()) {
-                                throw cutOff(address, led);
-                            }
-                        }))
-                .toList());
+    /** Fails with {@code CONFLICT} if one of them answers this client, whichever shards it has. */
+    static CompletableFuture<?> requireStopped(BraidClient client, List<?> plan) {
+        // The second look is for a node that has only just started.
+        return runningApart(client)
+                .thenCompose(first -> first.isEmpty() ? completedFuture(first) : runningApart(client))
+                .thenAccept(MissingNodes::requireNone);
     }
 
-    private static List<Integer> shardsLedIn(ClusterStatus status, List<Recovered> plan) {
-        return plan.stream()
-                .filter(step -> status.nodes().stream().noneMatch(node -> node.id() == step.survivor() && node.up()))
-                .map(Recovered::shard)
-                .filter(id -> status.shards().stream().anyMatch(shard -> shard.shard() == id && shard.leader() >= 0))
-                .toList();
+    private static CompletableFuture<List<SilentNode>> runningApart(BraidClient client) {
+        return client.call(new FindSilentNodes()).thenCompose(found -> {
+            List<SilentNode> silent = found.nodes();
+            return Futures.all(silent.stream()
+                            .map(node -> answers(client, node, found.cluster()))
+                            .toList())
+                    .thenApply(answers -> IntStream.range(0, silent.size())
+                            .filter(answers::get)
+                            .mapToObj(silent::get)
+                            .toList());
+        });
     }
 
-    private static BraidException cutOff(String address, List<Integer> shards) {
-        return new BraidException(
-                ErrorCode.CONFLICT,
-                ("Nothing was changed: the node at %s is only cut off, and on its side a majority still takes writes for %s."
-                                + " A recovery would lose them. Mend the network, or stop the nodes of that side.")
-                        .formatted(address, Words.shards(shards)));
+    /** A node that does not know the operator's token is running too. */
+    private static CompletableFuture<Boolean> answers(BraidClient client, SilentNode node, long cluster) {
+        return client.callAside(node.address(), new GetStatus())
+                .thenApply(status -> status.cluster() == cluster)
+                .exceptionally(failure -> Futures.cause(failure) instanceof BraidException refusal
+                        && refusal.code() == ErrorCode.UNAUTHENTICATED);
+    }
+
+    private static void requireNone(List<SilentNode> running) {
+        if (!running.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Nothing was changed: the cluster does not reach %s, but this client does, as at %s. Nodes that are"
+                                    + " only cut off would go on serving beside the recovery. Mend the network or stop"
+                                    + " them, and preview again.")
+                            .formatted(
+                                    Words.nodes(
+                                            running.stream().map(SilentNode::id).toList()),
+                                    running.get(0).address()));
+        }
     }
 }

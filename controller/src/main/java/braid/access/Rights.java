@@ -41,6 +41,7 @@ final class Rights {
             MonitorProtocol.GetOverview.class,
             MonitorProtocol.Diagnose.class,
             AdminProtocol.PlanRecovery.class,
+            AdminProtocol.FindSilentNodes.class,
             AdminProtocol.Recover.class);
 
     private final Catalog catalog;
@@ -101,7 +102,10 @@ final class Rights {
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
         forClusterAdmins(
-                AdminProtocol.PlanRecovery.class, AdminProtocol.Recover.class, AdminProtocol.RecordRestore.class);
+                AdminProtocol.PlanRecovery.class,
+                AdminProtocol.FindSilentNodes.class,
+                AdminProtocol.Recover.class,
+                AdminProtocol.RecordRestore.class);
         forClusterAdmins(AdminProtocol.AcceptNewGroups.class);
         forClusterAdmins(SecurityProtocol.CreateToken.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);

@@ -8,6 +8,8 @@ import braid.control.ControlProtocol.Report;
 import braid.control.RecoveryProtocol.Proclaim;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,11 +34,12 @@ final class Herald {
         context.dispatcher().serve(Proclaim.class, (link, news) -> hear(link.node(), news));
     }
 
-    /** Completes once each node of a census has all that this one has of the catalog, or has failed. */
+    /** Completes once each node of a census has all that this one has of the catalog. Fails if one cannot be told. */
     CompletableFuture<?> tellAll(Census census) {
         Map<Edition, Proclaim> byEdition = new HashMap<>();
         return Futures.all(census.reports().stream()
-                .filter(report -> report.node() != context.self())
+                .filter(report ->
+                        report.node() != context.self() && catalog.edition().isAfter(report.edition()))
                 .map(report -> tell(report, byEdition.computeIfAbsent(report.edition(), this::newsAfter)))
                 .toList());
     }
@@ -46,7 +49,12 @@ final class Herald {
     }
 
     private CompletableFuture<Done> tell(Report report, Proclaim news) {
-        return context.peers().call(report.node(), news).exceptionally(down -> new Done());
+        return context.peers().call(report.node(), news).exceptionally(silent -> {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "The recovery is recorded, but node %d has not heard of it. See that it is in reach or stopped."
+                            .formatted(report.node()));
+        });
     }
 
     /** A node that has restarted since the census may have gone back to an older copy. */

@@ -37,11 +37,25 @@ final class RecoveryPlanner {
     private final CatalogCopy catalog;
     private final Census census;
     private final Map<Integer, List<Stalled>> streamsByShard;
+    private final List<Integer> silent;
 
     RecoveryPlanner(CatalogCopy catalog, Census census) {
         this.catalog = catalog;
         this.census = census;
         this.streamsByShard = Assessment.streamsByShard(catalog.feeds());
+        this.silent = catalog.members().stream()
+                .map(Schema.Member::node)
+                .filter(node -> !census.isUp(node))
+                .sorted()
+                .toList();
+    }
+
+    List<Integer> silent() {
+        return silent;
+    }
+
+    boolean isStuck(int shard) {
+        return planIfStuck(shard, 0) != null;
     }
 
     /** Plans for every shard that is stuck, and for the catalog. */
@@ -66,11 +80,10 @@ final class RecoveryPlanner {
         String shard = Words.shards(List.of(step.shard()));
         if (now == null) {
             return false;
-        } else if (!census.isUp(step.survivor())) {
-            throw new BraidException(
-                    ErrorCode.UNAVAILABLE,
-                    "Node %d, from which %s was to be recovered, is down. Start it.".formatted(step.survivor(), shard));
         } else if (now.survivor() != step.survivor()
+                || !census.isUp(step.survivor())
+                || !step.missing().containsAll(now.missing())
+                || (step.other() != null && now.other() == null)
                 || !continues(census.replica(step.survivor(), step.shard()), step.lastTerm(), step.lastStamp())
                 || step.stamp() > step.lastStamp()
                 || !now.voters().containsAll(step.voters())
@@ -78,7 +91,7 @@ final class RecoveryPlanner {
                 || Set.copyOf(step.voters()).size() < step.voters().size()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "The replicas of %s have changed since the preview. Look again.".formatted(shard));
+                    "The replicas of %s have changed since the preview. Preview again.".formatted(shard));
         }
         return true;
     }
@@ -152,11 +165,7 @@ final class RecoveryPlanner {
                         ? null
                         : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
                 catalog.recoveries().size(),
-                missing.stream()
-                        .filter(node -> !census.isUp(node))
-                        .map(catalog::addressOf)
-                        .filter(Objects::nonNull)
-                        .toList(),
+                silent,
                 catalog.dates().millisOf(safe));
     }
 

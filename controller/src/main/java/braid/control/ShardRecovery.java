@@ -1,7 +1,8 @@
 package braid.control;
 
-import static braid.protocol.Arguments.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
@@ -21,13 +22,17 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.FindSilentNodes;
 import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Recoveries;
+import braid.protocol.AdminProtocol.SilentNode;
+import braid.protocol.AdminProtocol.SilentNodes;
 import braid.shard.Shards;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -74,6 +79,8 @@ final class ShardRecovery {
                         (link, asked) -> patiently(() -> survey().thenCompose(census -> plan(asked, census))));
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
+        context.dispatcher()
+                .serve(FindSilentNodes.class, (link, asked) -> surveyNewest().thenApply(this::silentIn));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         previews.start();
@@ -100,6 +107,17 @@ final class ShardRecovery {
         return catalog.members().stream().map(Schema.Member::node).toList();
     }
 
+    private SilentNodes silentIn(Census census) {
+        Set<String> reached = census.reports().stream().map(Report::address).collect(toSet());
+        return new SilentNodes(
+                catalog.cluster(),
+                nodes().stream()
+                        .filter(node -> !census.isUp(node))
+                        .map(node -> new SilentNode(node, requireNonNull(catalog.addressOf(node))))
+                        .filter(node -> !reached.contains(node.address()))
+                        .toList());
+    }
+
     private CompletableFuture<Recoveries> plan(PlanRecovery asked, Census census) {
         RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
         boolean ofAll = asked.shards().isEmpty();
@@ -118,24 +136,14 @@ final class ShardRecovery {
 
     /** Leaves out the shards that have come back by themselves. */
     private CompletableFuture<Recoveries> carryOut(List<Recovered> plan, Census census) {
-        RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
-        require(plan.stream().map(Recovered::shard).distinct().count() == plan.size(), "The plan names a shard twice.");
-        List<Recovered> due = plan.stream()
-                .filter(step -> !isRecorded(step) && planner.isStillDue(step))
-                .toList();
+        PlanCheck check = new PlanCheck(catalog, census);
+        List<Recovered> due = check.due(plan);
         return takeOverCatalog(due)
                 .thenCompose(led -> patiently(() -> record(due)))
                 .thenCompose(recorded -> patiently(catalog::refresh))
                 .thenCompose(fresh -> herald.tellAll(census))
                 .thenCompose(told -> patiently(() -> catalog.refresh().thenRun(() -> requireFinished(plan))))
-                .thenApply(done -> {
-                    List<Recovered> steps =
-                            plan.stream().filter(this::isRecorded).toList();
-                    if (steps.isEmpty() && !plan.isEmpty()) {
-                        throw planner.needless(plan.get(0).shard());
-                    }
-                    return new Recoveries(steps);
-                });
+                .thenApply(done -> new Recoveries(check.applied(plan)));
     }
 
     private CompletableFuture<?> takeOverCatalog(List<Recovered> due) {

@@ -25,6 +25,10 @@ public final class Words {
         return runs.isEmpty() ? "-" : String.join(",", runs);
     }
 
+    public static String nodes(List<Integer> nodes) {
+        return (nodes.size() == 1 ? "node " : "nodes ") + ranges(nodes);
+    }
+
     /** Names shards, of which the first may be the catalog. */
     public static String shards(List<Integer> shards) {
         List<Integer> numbered = shards.stream().filter(shard -> shard >= 0).toList();

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Managing tables, feeds and nodes. Tags 120 to 159.
+ * Managing tables, feeds and nodes. Tags 120 to 159, 430 and 431.
  *
  * <p>Every request is safe to repeat. One that could act twice, or undo a later one, carries a {@link Ticket}. A repeat
  * gets the first answer, and one that a later ticket has overtaken gets {@code CONFLICT}.
@@ -187,7 +187,17 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(135)
     public record PlanRecovery(List<Integer> shards, boolean unseen) implements Request<Recoveries> {}
 
-    /** Carries out a plan. It is safe to repeat. */
+    /** Asks which nodes the cluster does not reach. It does not wait for the catalog. */
+    @Tag(430)
+    public record FindSilentNodes() implements Request<SilentNodes> {}
+
+    /** Leaves out a node whose address another has taken over. */
+    @Tag(431)
+    public record SilentNodes(long cluster, List<SilentNode> nodes) implements Message {}
+
+    public record SilentNode(int id, String address) {}
+
+    /** Carries out a plan just as it is, or refuses it. It is safe to repeat. */
     @Tag(142)
     public record Recover(List<Recovered> plan) implements Request<Recoveries> {}
 
@@ -204,7 +214,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param voters the nodes that hold the shard afterwards, before it is given more
      * @param other null if no second voter has a log, or the missing nodes may have been a majority even so
      * @param recoveries how many the cluster had had before the preview
-     * @param silent the addresses of the missing nodes that did not answer
+     * @param silent every node of the cluster that did not answer, whichever shards it has
      */
     public record Recovered(
             int shard,
@@ -217,7 +227,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> voters,
             @Nullable OtherSurvivor other,
             int recoveries,
-            List<String> silent,
+            List<Integer> silent,
             long millis) {
         /** Returns when the stamp was given. */
         public Instant time() {

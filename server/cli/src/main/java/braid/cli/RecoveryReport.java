@@ -65,9 +65,17 @@ final class RecoveryReport {
             text.append("A group that these shards do not know may be a lost one, so it starts early or gets an error.")
                     .append(" Once all of yours are back, run 'braid group accept-new'.\n");
         }
+        List<Integer> silent = steps.get(0).silent();
+        if (!applied && !silent.isEmpty()) {
+            text.append("No answer from ")
+                    .append(Words.nodes(silent))
+                    .append(
+                            ". Make sure that each is stopped: one that is only cut off goes on serving a history of its own.\n");
+        }
         if (!applied) {
             text.append("Nothing was changed. If a missing node can come back with its disk, start it instead.")
-                    .append(" Otherwise add --force.");
+                    .append(" Otherwise add --force --plan ")
+                    .append(SavedPlan.idOf(steps));
         }
         return text.toString();
     }
@@ -88,7 +96,7 @@ final class RecoveryReport {
     }
 
     private static String risk(Story story, List<Recovered> steps, boolean applied) {
-        String missing = (story.missing.size() == 1 ? "node " : "nodes ") + Words.ranges(story.missing);
+        String missing = Words.nodes(story.missing);
         String lost = applied ? "is lost" : "would be lost";
         if (story.other == NOBODY) {
             return "There is no second log that rules out a loss. Whatever was saved later, only on %s, %s."

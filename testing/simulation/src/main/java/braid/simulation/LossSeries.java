@@ -174,7 +174,7 @@ final class LossSeries {
                         .filter(SimNode::isRunning)
                         .map(SimNode::name)
                         .toList());
-        world.await(ForcedRecovery.ofAll(newClient().admin()));
+        new DisturbedRecovery(cluster, newClient().admin(), log).run();
         acceptLoss();
     }
 

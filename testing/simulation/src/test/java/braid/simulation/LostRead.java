@@ -11,6 +11,7 @@ import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,9 +51,12 @@ final class LostRead {
         story.network.heal();
     }
 
+    /** The operator does not reach the nodes of shard 2, and so cannot tell that one is only cut off. */
     void recover() {
         story.pass(3);
-        story.world.await(ForcedRecovery.ofShard(story.cluster.operator.admin(), 1));
+        SimHost desk = story.cluster.newHost("desk");
+        story.cluster.replicasOf(2).forEach(node -> story.network.cut(desk.name(), node.name()));
+        story.world.await(ForcedRecovery.ofShard(story.cluster.client(desk).admin(), 1));
         story.pass(1);
     }
 
