@@ -179,42 +179,30 @@ public final class Admin {
         return once(ticket -> new RemoveNode(ticket, node)).thenAccept(done -> {});
     }
 
-    /** Says what {@link #recover(int)} would keep and put at risk. */
+    /** Says what {@link #recover(Recovered)} would keep and put at risk. */
     public CompletableFuture<Recovered> previewRecovery(int shard) {
-        return planRecovery(List.of(shard), false).thenApply(plan -> plan.get(0));
+        return planRecovery(List.of(shard)).thenApply(plan -> plan.get(0));
     }
 
     /** Returns a plan for {@link #recover(List)}: a step for the catalog and each shard that cannot elect a leader. */
     public CompletableFuture<List<Recovered>> previewRecovery() {
-        return planRecovery(List.of(), false);
+        return planRecovery(List.of());
+    }
+
+    private CompletableFuture<List<Recovered>> planRecovery(List<Integer> shards) {
+        return client.call(new PlanRecovery(shards)).thenApply(Recoveries::steps);
     }
 
     /**
-     * Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. Fails
-     * with {@code CONFLICT} if that would keep less than the last preview said.
-     */
-    public CompletableFuture<Recovered> recover(int shard) {
-        return planRecovery(List.of(shard), true).thenCompose(this::recover).thenApply(done -> done.get(0));
-    }
-
-    /** Does the same for the catalog and every shard that cannot elect a leader. */
-    public CompletableFuture<List<Recovered>> recoverAll() {
-        return planRecovery(List.of(), true).thenCompose(this::recover);
-    }
-
-    private CompletableFuture<List<Recovered>> planRecovery(List<Integer> shards, boolean unseen) {
-        return client.call(new PlanRecovery(shards, unseen)).thenApply(Recoveries::steps);
-    }
-
-    /**
-     * Recovers shards just as they were previewed, and returns those that still needed it. It is safe to repeat. Fails
-     * with {@code CONFLICT} if a survivor's log has changed, if no shard needed it, or if this client finds that the
-     * missing nodes are only cut off, and still run one of the shards.
+     * Forces shards back to life just as they were previewed, and returns those that still needed it. Acknowledged changes
+     * may be lost, and readers are told. It is safe to repeat, and waits for each node that the plan does not call silent.
+     * Fails with {@code CONFLICT} if the plan is outdated, if no shard needed it, or if this client reaches a node that the
+     * cluster does not.
      */
     public CompletableFuture<List<Recovered>> recover(List<Recovered> plan) {
         return plan.isEmpty()
                 ? CompletableFuture.completedFuture(plan)
-                : MissingNodes.requireStopped(client, plan)
+                : MissingNodes.requireStopped(client)
                         .thenCompose(stopped -> client.call(new Recover(plan)))
                         .thenApply(Recoveries::steps);
     }

@@ -22,7 +22,7 @@ final class MissingNodes {
     private MissingNodes() {}
 
     /** Fails with {@code CONFLICT} if one of them answers this client, whichever shards it has. */
-    static CompletableFuture<?> requireStopped(BraidClient client, List<?> plan) {
+    static CompletableFuture<?> requireStopped(BraidClient client) {
         // The second look is for a node that has only just started.
         return runningApart(client)
                 .thenCompose(first -> first.isEmpty() ? completedFuture(first) : runningApart(client))

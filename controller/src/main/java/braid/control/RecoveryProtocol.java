@@ -50,13 +50,6 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
     @Tag(353)
     record Found(Holding instead, long term, List<Integer> voters, RecoveryNote note) implements ToCatalog<Done> {}
 
-    /** An operator has been shown a plan that keeps these logs; {@code ofAll} if no other shard was stuck. */
-    @Tag(354)
-    record Shown(List<ShownLog> logs, boolean ofAll) implements Request<Done> {}
-
-    /** Where a survivor's log ended, when the cluster had had so many recoveries. */
-    record ShownLog(int shard, long lastTerm, long lastStamp, int recoveries) {}
-
     /** Asks a leader that knows of this epoch of the catalog for the highest table that has had a change in its shard. */
     @Tag(355)
     record ReadLastTable(int shard, long epoch) implements ToShard<LastTable> {}

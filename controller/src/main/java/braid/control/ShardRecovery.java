@@ -38,7 +38,7 @@ import java.util.function.Supplier;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
- * sends back to have it carried out. So a retry keeps to the same survivors, and waits for one that has just lost power.
+ * sends back to have it carried out. It is {@linkplain PlanCheck checked} then, and never made anew.
  *
  * <p>The {@linkplain CatalogRecovery catalog comes first}. One change of it then records all other recoveries, so that
  * readers are told, and each {@link Survivor} takes its shards over.
@@ -52,7 +52,6 @@ final class ShardRecovery {
     private final Editor editor;
     private final Surveyor surveyor;
     private final Spreader spreader;
-    private final Previews previews;
     private final Herald herald;
 
     ShardRecovery(
@@ -68,7 +67,6 @@ final class ShardRecovery {
         this.editor = editor;
         this.surveyor = surveyor;
         this.spreader = spreader;
-        this.previews = new Previews(context, catalog);
         this.herald = new Herald(context, catalog, spreader);
     }
 
@@ -76,14 +74,13 @@ final class ShardRecovery {
         context.dispatcher()
                 .serve(
                         PlanRecovery.class,
-                        (link, asked) -> patiently(() -> survey().thenCompose(census -> plan(asked, census))));
+                        (link, asked) -> patiently(() -> survey().thenApply(census -> plan(asked, census))));
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         context.dispatcher()
                 .serve(FindSilentNodes.class, (link, asked) -> surveyNewest().thenApply(this::silentIn));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
-        previews.start();
         herald.start();
         new CatalogRecovery(context, shards, catalog, editor, disposer).start();
         new Survivor(context, shards, catalog).start();
@@ -118,20 +115,14 @@ final class ShardRecovery {
                         .toList());
     }
 
-    private CompletableFuture<Recoveries> plan(PlanRecovery asked, Census census) {
+    private Recoveries plan(PlanRecovery asked, Census census) {
         RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
-        boolean ofAll = asked.shards().isEmpty();
-        List<Recovered> plan = ofAll
-                ? planner.planAll(context.self())
-                : asked.shards().stream()
-                        .map(shard -> planner.plan(shard, context.self()))
-                        .toList();
-        if (asked.unseen()) {
-            previews.requireNoWorse(plan, ofAll);
-            previews.requireLongSilent(plan, census);
-            return completedFuture(new Recoveries(plan));
-        }
-        return previews.announce(plan, ofAll, census).thenApply(told -> new Recoveries(plan));
+        return new Recoveries(
+                asked.shards().isEmpty()
+                        ? planner.planAll(context.self())
+                        : asked.shards().stream()
+                                .map(shard -> planner.plan(shard, context.self()))
+                                .toList());
     }
 
     /** Leaves out the shards that have come back by themselves. */

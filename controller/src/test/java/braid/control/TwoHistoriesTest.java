@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
-import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
@@ -535,22 +534,22 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aCommandThatPlansAnewKeepsWhatThePreviewPromised() {
+    void aCommandKeepsWhatThePreviewPromised() {
         begin(3);
         cluster.kill(2);
         kept.addAll(cluster.write("orders", "second", 100));
         cluster.kill(0, 1);
         start(1, 2);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(1).admin().previewRecovery());
+        var plan = cluster.await(cluster.connect(1).admin().previewRecovery());
         Admin admin = cluster.connect(2).admin();
 
         cluster.host(1).pause();
-        assertThat(cluster.refusal(admin.recoverAll()).code()).isEqualTo(ErrorCode.CONFLICT);
-        assertThat(cluster.refusal(admin.recover(0)).code()).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(cluster.refusal(admin.recover(plan))).hasMessageContaining("counts on node 1");
+        assertThat(cluster.refusal(admin.recover(plan.get(1)))).hasMessageContaining("counts on node 1");
         cluster.host(1).resume();
         cluster.runFor(2_000);
-        cluster.await(admin.recoverAll());
+        cluster.await(admin.recover(plan));
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
     }
@@ -564,7 +563,7 @@ class TwoHistoriesTest {
         cluster.kill(0, 1);
         start(1, 2);
         cluster.runFor(3_000);
-        cluster.await(cluster.connect(1).admin().previewRecovery());
+        var plan = cluster.await(cluster.connect(1).admin().previewRecovery());
 
         if (byPowerCut) {
             cluster.host(2).crash();
@@ -573,28 +572,11 @@ class TwoHistoriesTest {
         cluster.start(2);
         cluster.runFor(5_000);
         Admin admin = cluster.connect(2).admin();
-        assertThat(cluster.refusal(admin.recoverAll())).hasMessageContaining("more than the preview showed");
-        assertThat(cluster.refusal(admin.recover(0))).hasMessageContaining("more than the preview showed");
+        assertThat(cluster.refusal(admin.recover(plan))).hasMessageContaining("counts on node 1");
+        assertThat(cluster.refusal(admin.recover(plan.get(1)))).hasMessageContaining("counts on node 1");
         cluster.start(1);
         cluster.runFor(3_000);
-        cluster.await(admin.recoverAll());
-
-        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
-    }
-
-    @Test
-    void aNodeWhoseRecordOfThePreviewIsDamagedAsksForAnother() {
-        begin(3);
-        cluster.kill(0, 1, 2);
-        cluster.host(2).restart();
-        cluster.writeFile(2, "preview", Bytes.utf8("damaged"));
-        cluster.start(2);
-        cluster.runFor(5_000);
-        Admin admin = cluster.connect(2).admin();
-
-        assertThat(cluster.refusal(admin.recoverAll())).hasMessageContaining("preview is damaged");
-        cluster.await(admin.previewRecovery());
-        cluster.await(admin.recoverAll());
+        cluster.await(admin.recover(plan));
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
     }
@@ -610,14 +592,15 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview() {
+    void aSurvivorThatStallsForTwoSecondsIsNotGivenUp() {
         begin(6);
         cluster.kill(4, 5);
         cluster.runFor(5_000);
+        var plan = cluster.await(cluster.connect(2).admin().previewRecovery());
 
         cluster.host(3).pause();
         cluster.world.schedule(2_000_000, cluster.host(3)::resume);
-        cluster.await(cluster.connect(2).admin().recoverAll());
+        cluster.await(cluster.connect(2).admin().recover(plan));
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
     }
@@ -634,8 +617,7 @@ class TwoHistoriesTest {
         cluster.await(admin.previewRecovery());
         cluster.kill(1);
 
-        cluster.await(admin.previewRecovery());
-        cluster.await(admin.recoverAll());
+        cluster.await(ForcedRecovery.ofAll(admin));
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
     }

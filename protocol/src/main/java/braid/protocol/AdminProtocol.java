@@ -179,13 +179,9 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(134)
     public record RemoveNode(long ticket, int node) implements Request<Done> {}
 
-    /**
-     * Says how these shards would be forced back to life; with none, all that cannot elect a leader.
-     *
-     * @param unseen whether the plan will be carried out without a look. It is then refused if it keeps less than the last preview.
-     */
+    /** Says how these shards would be forced back to life; with none, all that cannot elect a leader. */
     @Tag(135)
-    public record PlanRecovery(List<Integer> shards, boolean unseen) implements Request<Recoveries> {}
+    public record PlanRecovery(List<Integer> shards) implements Request<Recoveries> {}
 
     /** Asks which nodes the cluster does not reach. It does not wait for the catalog. */
     @Tag(430)

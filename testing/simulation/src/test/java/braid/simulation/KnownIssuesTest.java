@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
-import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.ChangeFormat;
@@ -29,25 +28,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
-    @ExpectedToFail
-    void aReplicaSetThatIsCutOffDuringARecoveryGivesNoNewerChanges() {
-        LostRead read = new LostRead(this);
-        List<SimNode> apart = cluster.replicasOf(2);
-        read.loseTheChange();
-        for (SimNode other : cluster.nodes) {
-            if (!apart.contains(other)) {
-                apart.forEach(node -> network.cut(node.name(), other.name()));
-            }
-        }
-        read.recover();
-        read.writeNewer();
-        pass(1);
-        read.poll();
-        network.heal();
-
-        assertThat(read.readUntilTold()).as(SYMPTOM).doesNotContain("newer");
-    }
-
     /** Without an offset, its consumer goes by {@code auto.offset.reset}. */
     @ExpectedToFail
     void aNewKafkaGroupThatWasRefusedStartsWhereItAsksOnceNewOnesAreAccepted() {
@@ -240,47 +220,6 @@ class KnownIssuesTest extends Story {
         pass(20);
 
         assertThat(small).as(SYMPTOM).isCompleted();
-    }
-
-    @ExpectedToFail
-    void aRecoveryWithoutAPreviewKeepsTheWritesOfASurvivorThatStalls() {
-        start(3, 2, 20, 1);
-        node(2).host.kill();
-        world.await(cluster.operator.writer().put("orders", "key", "value"));
-        node(0).host.kill();
-        node(1).standByTheLastRecovery(line -> {});
-        node(1).host.pause();
-        world.schedule(10_000_000, node(1).host::resume);
-        node(2).restart();
-        var forced = cluster.client(cluster.newHost("admin")).admin().recoverAll();
-        await(forced::isDone);
-        pass(20);
-
-        assertThat(read(ReadOptions.feed("changes").from(Start.earliest()).untilNow()))
-                .as(SYMPTOM)
-                .hasSize(1);
-    }
-
-    @ExpectedToFail
-    void aRecoveryIsHeldToAPreviewThatItsNodeHasMissed() {
-        start(3, 2, 20, 1);
-        node(2).host.kill();
-        world.await(cluster.operator.writer().put("orders", "key", "value"));
-        node(0).host.kill();
-        node(1).host.kill();
-        node(1).restart();
-        pass(3);
-        assertThat(world.await(cluster.client(cluster.newHost("admin")).admin().previewRecovery()))
-                .isNotEmpty()
-                .allMatch(step -> step.survivor() == 1);
-
-        node(1).host.kill();
-        node(2).restart();
-        pass(5);
-        var forced = cluster.client(cluster.newHost("admin")).admin().recoverAll();
-        await(forced::isDone);
-
-        assertThat(forced).as(SYMPTOM).isCompletedExceptionally();
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
