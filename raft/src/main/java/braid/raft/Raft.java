@@ -386,7 +386,8 @@ public final class Raft {
     private void receiveInTerm(int node, RaftMessage message) {
         Body body = message.body();
         if (body instanceof Missing missing) {
-            if (leadership != null && rollCall.misses(missing.voter())) {
+            rollCall.onMissing(missing);
+            if (leadership != null && members().isPresent(node) && rollCall.misses(missing.voter())) {
                 leadership.onMissing(missing.voter());
             }
         } else if (leadership != null) {

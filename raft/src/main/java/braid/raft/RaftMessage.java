@@ -121,9 +121,9 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     @Tag(13)
     public record Outdated() implements Body, Electoral {}
 
-    /** A follower tells its leader that it has not reached the third voter for long. */
+    /** The sender does not reach a voter, which it or another member began to miss so many ticks ago. */
     @Tag(14)
-    public record Missing(int voter) implements Body {}
+    public record Missing(int voter, long ticks) implements Body {}
 
     /** The sender's era began with a forced recovery from a log that ended here. */
     @Tag(15)

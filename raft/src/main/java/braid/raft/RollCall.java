@@ -4,12 +4,15 @@ import braid.raft.RaftMessage.Missing;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that one of three voters has been out of reach for long. Once both of the others have, the leader marks it
  * absent, and they can restart without it. The price is that it cannot stand in for either until it is back in the log,
  * so this waits for longer than a restart or a hiccup takes. It does not wait if the third's process has ended and one of the
  * two is about to stop, since neither could then come back without the other. A third that is only silent may yet stand in.
+ *
+ * <p>The wait runs from when the first member missed the voter. Members pass that on, or each move would begin the wait anew.
  */
 final class RollCall {
     private static final long PATIENCE_TICKS = 5_000_000 / Raft.TICK_MICROS;
@@ -23,6 +26,11 @@ final class RollCall {
 
     private int unreached = NOBODY;
     private long ticks;
+
+    /** By how much another member began to miss that voter earlier. */
+    private long earlierTicks;
+
+    private @Nullable Members lastMembers;
 
     RollCall(Self self) {
         this.self = self;
@@ -63,22 +71,42 @@ final class RollCall {
             ticks++;
         } else {
             ticks = 0;
+            earlierTicks = 0;
             unreached = NOBODY;
             for (int voter : self.members().voters()) {
                 unreached = isUnreached(voter) ? voter : unreached;
             }
         }
-        if (leader != Raft.NO_LEADER
+        if (unreached != NOBODY) {
+            tellOthers(leader);
+        }
+    }
+
+    /** A follower tells its leader once the wait is over. Everyone tells all members when those change, so that newcomers hear of it. */
+    private void tellOthers(int leader) {
+        Missing missing = new Missing(unreached, ticks + earlierTicks);
+        if (ticks > 0 && !self.members().equals(lastMembers)) {
+            self.members().all().stream()
+                    .filter(node -> node != self.node && self.reaches(node))
+                    .forEach(node -> self.send(node, RaftMessage.ANYONE, missing));
+        } else if (leader != Raft.NO_LEADER
                 && (ticks % REPEAT_TICKS == 0 || !stopping.isEmpty())
                 && misses(unreached)
                 && self.members().isPresent(self.node)) {
-            self.send(leader, RaftMessage.ANYONE, new Missing(unreached));
+            self.send(leader, RaftMessage.ANYONE, missing);
+        }
+        lastMembers = self.members();
+    }
+
+    void onMissing(Missing missing) {
+        if (missing.voter() == unreached) {
+            earlierTicks = Math.max(earlierTicks, missing.ticks() - ticks);
         }
     }
 
     boolean misses(int voter) {
         return voter == unreached
-                && (ticks >= PATIENCE_TICKS
+                && (ticks + earlierTicks >= PATIENCE_TICKS
                         || (self.environment.isGone(voter)
                                 && stopping.keySet().stream().anyMatch(self::reaches)))
                 && isUnreached(voter)
