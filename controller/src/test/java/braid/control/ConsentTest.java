@@ -11,6 +11,7 @@ import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -148,6 +149,45 @@ class ConsentTest {
         cluster.start(2);
         cluster.awaitStatus(ClusterStatus::healthy);
         assertThat(waitingByTheMetric()).isZero();
+    }
+
+    /** To such a majority the survivor only seems dead. */
+    @Test
+    void aMajorityThatIsCutOffGoesOnTakingWritesWhichOnlyASalvageGetsOut() {
+        cluster.runFor(1_000);
+        List.of("db1", "db2")
+                .forEach(node -> List.of("db0", "client")
+                        .forEach(other -> cluster.world.network().cut(node, other)));
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.world.network().heal();
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut(node, "db0"));
+        cluster.await(cluster.connect(1).writer().put("orders", "late", "v"));
+
+        cluster.world.network().heal();
+
+        StoppedNodes.await(cluster, 1, 2);
+        assertThat(cluster.readAll("orders")).isEmpty();
+        assertThat(StoppedNodes.salvage(cluster, 2).keys()).isEqualTo(Map.of("orders", List.of("late")));
+    }
+
+    @Test
+    void aSettingThatASecondRecoveryOfTheCatalogLostIsListed() {
+        writeWithoutNodeZero();
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.start(2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        cluster.kill(0);
+        var admin = cluster.connect(1).admin();
+        cluster.await(admin.previewSettings(Duration.ofDays(2), null, null).thenCompose(admin::changeSettings));
+        writeWithoutNodeZero();
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
     }
 
     private long waitingByTheMetric() {
