@@ -36,7 +36,7 @@ final class MoveAfterADeathTest extends Story {
         SimNode dead = voters.get(1);
 
         dead.keepDown(true);
-        world.runFor(Duration.ofMillis(2_000));
+        world.runFor(Duration.ofSeconds(2));
         CompletableFuture<?> unused =
                 cluster.operator.admin().drain(voters.get(0).id());
         world.runFor(Duration.ofMillis(2_750));
