@@ -29,9 +29,6 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      */
     public static final long LEAST_JUMP = 10_000_000_000_000L;
 
-    /** A feed that takes the name of a dropped one begins this much higher. */
-    public static final long ERA_OFFSETS = LEAST_JUMP;
-
     /** Jumps are below this, so that many fit below 2^53, up to which the numbers of JavaScript are exact. */
     public static final long JUMP_LIMIT = 10 * LEAST_JUMP;
 
@@ -133,10 +130,6 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** Returns the offset for a consumer that wants all that is kept. If it cannot have that, it is one that has expired. */
         public long beginning() {
             return stranded > 0 ? 0 : Numbering.of(this).offsetAt(changes);
-        }
-
-        public int firstEra() {
-            return (int) (first / ERA_OFFSETS);
         }
 
         public String whyStranded() {

@@ -3,7 +3,6 @@ package braid.simulation;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
@@ -15,33 +14,16 @@ import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
-import braid.shard.ShardProtocol.FirstChange;
 import braid.simulation.SimCluster.Plan;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.protocol.Errors;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
-    /** Without an offset, its consumer goes by {@code auto.offset.reset}. */
-    @ExpectedToFail
-    void aNewKafkaGroupThatWasRefusedStartsWhereItAsksOnceNewOnesAreAccepted() {
-        start(3, 2, 20, 1);
-        restore(backUp(), Duration.ZERO);
-        save(keyIn(0));
-        assertThat(LostGroupsTest.kafkaJoin(cluster, "new")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
-
-        world.await(cluster.operator.admin().acceptNewGroups());
-
-        assertThat(LostGroupsTest.kafkaStartOf(cluster, "unseen")).isEqualTo(-1);
-        assertThat(LostGroupsTest.kafkaStartOf(cluster, "new")).as(SYMPTOM).isEqualTo(-1);
-    }
-
     @ExpectedToFail
     void aNodeThatReturnsStandsInForOneThatHasJustFailed() {
         start(3, 2, 20, 1);
@@ -67,24 +49,6 @@ class KnownIssuesTest extends Story {
         assertThat(world.await(node(0).node().monitor().readiness()).reasons())
                 .as(SYMPTOM)
                 .isEmpty();
-    }
-
-    @ExpectedToFail
-    void aChangeKeepsItsTimeThoughTheShiftOfDatesIsSlow() {
-        start(3, 6, 60, 1);
-        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofDays(1)));
-        pass(3);
-        save(6, this::keyIn);
-        network.intercept((from, to, envelope, wire) ->
-                wire.accept(envelope, envelope.message() instanceof FirstChange ? 2_500_000 : 0));
-        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ZERO));
-        save(keyIn(0));
-        ReadOptions all = ReadOptions.feed("changes").untilNow();
-        List<Instant> first = read(all).stream().map(Change::time).toList();
-
-        pass(10);
-
-        assertThat(read(all)).map(Change::time).as(SYMPTOM).isEqualTo(first);
     }
 
     @ExpectedToFail
