@@ -6,6 +6,7 @@ import static braid.simulation.SimKafkaClient.unlessRetriable;
 
 import braid.link.Futures;
 import braid.model.Table;
+import braid.simulation.check.AcknowledgedOffsets;
 import braid.simulation.check.Write;
 import braid.simulation.check.WriterReports;
 import braid.testing.SimHost;
@@ -65,6 +66,7 @@ final class SimKafkaProducer {
         final List<Write> writes = new ArrayList<>();
         long millis;
         int sequence;
+        long baseOffset;
         boolean awaitingAnswer;
     }
 
@@ -120,8 +122,11 @@ final class SimKafkaProducer {
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
     Write write(Table table, String key, @Nullable String filler) {
         // Order is promised within a Kafka partition, so to the history each is a writer.
-        int index = Math.floorMod(
-                key.hashCode(), cluster.feed(table.id()).layouts().get(0).streams());
+        int index = table.pinned()
+                ? Write.pinnedPartitionOf(cluster.history.writes().size(), table)
+                : Math.floorMod(
+                        key.hashCode(),
+                        cluster.feed(table.id()).layouts().get(0).streams());
         Partition partition = partitions.computeIfAbsent(new TopicPartition(table, index), Partition::new);
         Write write = cluster.send(host.name() + "/" + index + "/" + partition.failures, table, key, filler);
         unanswered++;
@@ -263,7 +268,9 @@ final class SimKafkaProducer {
                                 .next()
                                 .partitionResponses()
                                 .get(0);
+                        batch.baseOffset = answer.baseOffset();
                         boolean savedInPart = !idempotent
+                                && !name.table.pinned()
                                 && String.valueOf(answer.errorMessage()).contains("disk is full");
                         return unlessRetriable(savedInPart ? Errors.KAFKA_STORAGE_ERROR.code() : answer.errorCode());
                     });
@@ -293,6 +300,11 @@ final class SimKafkaProducer {
         private void onAnswer(Batch batch, Errors error) {
             inFlight.remove(batch);
             unanswered -= batch.writes.size();
+            if (error == Errors.NONE && name.table.pinned()) {
+                for (int i = 0; i < batch.writes.size(); i++) {
+                    AcknowledgedOffsets.onAcknowledged(batch.writes.get(i), batch.baseOffset + i);
+                }
+            }
             if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 saved.addAll(batch.writes);
                 reports.onSaved(batch.writes);

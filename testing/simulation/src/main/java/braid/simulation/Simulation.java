@@ -73,8 +73,12 @@ public final class Simulation {
         }
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
-                cluster.createTable("stock", pick(3, 50), "/", 3));
-        Feed changes = cluster.createFeed("changes", List.of("orders", "stock"), List.of(), pick(1, 2, 3, 5, 8));
+                cluster.createTable("stock", pick(3, 50), "/", 3),
+                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5))))
+                        .tables()
+                        .get(0));
+        Feed changes =
+                cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
@@ -104,6 +108,8 @@ public final class Simulation {
         boolean withTeams = !cluster.plan.trims() && !disastrous;
         List<Readers> others = new ArrayList<>(List.of(new Turnover(cluster, changes, clients, log)));
         others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
+        PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
+        others.add(pinned);
         others.add(new HttpReaders(cluster, changes, clients));
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -136,6 +142,7 @@ public final class Simulation {
         others.forEach(
                 each -> await(each.getClass().getSimpleName() + " to catch up", each::isCaughtUp, each::toString));
         traffic.verify();
+        pinned.verify();
         cluster.verify();
         return new Result(
                 world.fingerprint(),

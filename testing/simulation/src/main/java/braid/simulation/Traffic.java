@@ -16,6 +16,10 @@ final class Traffic {
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final List<Table> tables;
+
+    /** Only Kafka producers can write to the others. */
+    private final List<Table> hashed;
+
     private final List<SimHost> clients;
     private final List<SimWriter> writers = new ArrayList<>();
     private final List<SimKafkaProducer> producers = new ArrayList<>();
@@ -31,6 +35,7 @@ final class Traffic {
         this.cluster = cluster;
         this.random = cluster.random();
         this.tables = tables;
+        this.hashed = tables.stream().filter(table -> !table.pinned()).toList();
         this.clients = clients;
         this.keys = cluster.pick(List.of(3, 40, 5_000));
         this.compressible = random.nextInt(3) == 0;
@@ -99,9 +104,9 @@ final class Traffic {
             if (producer != null) {
                 producer.write(cluster.pick(tables), name, filler);
             } else if (http != null) {
-                http.write(cluster.pick(tables), name, filler);
+                http.write(cluster.pick(hashed), name, filler);
             } else {
-                writer.write(cluster.pick(tables), name, filler);
+                writer.write(cluster.pick(hashed), name, filler);
             }
             sent++;
         }

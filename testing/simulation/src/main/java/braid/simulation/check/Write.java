@@ -29,6 +29,9 @@ public final class Write {
     /** Whether its acknowledgement named its position, as Kafka's does not. */
     boolean hasReceipt;
 
+    /** The Kafka offset that its acknowledgement named, as those of pinned tables do, or -1. */
+    long acknowledgedOffset = -1;
+
     /** Whether a {@link Loss} took it. */
     boolean lost;
 
@@ -45,11 +48,17 @@ public final class Write {
         this.id = id;
         this.writer = writer;
         this.table = table;
-        this.partition = PartitionIds.of(table.id(), table.partitionOf(key));
+        this.partition =
+                PartitionIds.of(table.id(), table.pinned() ? pinnedPartitionOf(id, table) : table.partitionOf(key));
         this.key = key;
         this.value = filler == null ? null : Bytes.utf8(id + ":" + filler);
         this.headers = filler == null ? List.of(new Header("id", Bytes.utf8(id + ":"))) : List.of();
         this.sentAt = sentAt;
+    }
+
+    /** Producers take the partitions of a pinned table in turn, so that each key is in several. */
+    public static int pinnedPartitionOf(int id, Table table) {
+        return id % table.partitions();
     }
 
     /** Returns the id that a delivered change carries, or -1. */
