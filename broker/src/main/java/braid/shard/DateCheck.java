@@ -5,7 +5,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
-import braid.shard.ShardProtocol.Redate;
+import braid.shard.DateProtocol.Redate;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,7 +31,10 @@ public final class DateCheck {
 
     /** Throws while a write should wait. */
     void requireDated(Shard shard) {
-        if (check(shard) && context.loop().nowMicros() < waitUntil) {
+        DateNote note = shard.dateNote();
+        boolean isLifting =
+                note.hasCeiling() && note.ceiling() == context.catalog().dates().lastBoundary();
+        if (isLifting || (check(shard) && context.loop().nowMicros() < waitUntil)) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,
                     "The clock of node " + context.self() + " has gone back, and is being checked.");

@@ -4,6 +4,7 @@ import braid.link.Futures;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -81,8 +82,8 @@ final class Leading {
      */
     long tickStamp() {
         long tick = context.tickMicros();
-        return Stamps.ofMillis((clock.micros() / tick + 1) * tick / 1000
-                + context.catalog().dates().leadMillis());
+        Dates dates = context.catalog().dates();
+        return Math.max(dates.lastBoundary() + 1, dates.presentStampAt((clock.micros() / tick + 1) * tick / 1000));
     }
 
     void answer(Link proxy, Ack ack) {

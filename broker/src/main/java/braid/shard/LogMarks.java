@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Dates.Span;
 import braid.model.Stamps;
 import braid.raft.TermStart;
 import braid.shard.Timeline.Step;
@@ -18,7 +19,8 @@ public final class LogMarks {
             long coldStartAfter,
             @Nullable Restore restore,
             long coldStartUnsure,
-            @Nullable Lapse lapse) {}
+            @Nullable Lapse lapse,
+            List<Span> gaps) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
@@ -32,6 +34,8 @@ public final class LogMarks {
     /** For each stamp, where a reader begins that starts at the earliest change then. */
     private final Timeline starts;
 
+    final ChangeGaps gaps;
+
     private long coldStartAfter;
     private long coldStartUnsure;
     private @Nullable Restore restore;
@@ -44,6 +48,7 @@ public final class LogMarks {
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
         lapse = saved == null ? null : saved.lapse;
+        gaps = new ChangeGaps(saved == null ? List.of() : saved.gaps);
     }
 
     /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
@@ -107,6 +112,7 @@ public final class LogMarks {
     }
 
     Saved toCheckpoint() {
-        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure, lapse);
+        return new Saved(
+                epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure, lapse, gaps.toCheckpoint());
     }
 }

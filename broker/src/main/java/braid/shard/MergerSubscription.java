@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
@@ -45,6 +46,7 @@ final class MergerSubscription extends OutgoingSubscription {
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
 
+    private List<Dates.Shift> sentShifts = List.of();
     private boolean reading;
     private boolean answered;
     /** The stamp of the last entry that was held back. */
@@ -208,7 +210,9 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        News news = new News(id(), through, pieces, epochs, heldBack);
+        List<Dates.Shift> shifts = shard.dateNote().shifts();
+        News news = new News(id(), through, pieces, epochs, heldBack, shifts.equals(sentShifts) ? List.of() : shifts);
+        sentShifts = shifts;
         send(news, news.weight());
     }
 }

@@ -108,6 +108,9 @@ final class Proposer {
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
     CompletableFuture<Long> wantEntry(long stamp) {
+        if (stamp > shard.dateNote().closeLimit()) {
+            return CompletableFuture.failedFuture(belowCeiling());
+        }
         leading.flushSoon(this);
         entryWanted = true;
         lowestStamp = Math.max(lowestStamp, stamp);
@@ -166,9 +169,12 @@ final class Proposer {
             refuse(draft.writes);
             return;
         }
+        if (lowestStamp > shard.dateNote().closeLimit()) {
+            refuseEntry(belowCeiling());
+        }
         // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
         boolean onlyCloses = draft.writes.isEmpty() && lowestStamp > replica.lastStamp();
-        long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, Math.max(replica.lastStamp() + 1, draft.stamp));
+        long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, nextStampAt(draft.stamp));
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
@@ -281,13 +287,18 @@ final class Proposer {
         List<Write> writes = new ArrayList<>(gathered);
         leading.gate.withdraw(
                 waiter -> waiter instanceof AtGate own && own.proposer() == this && writes.add(own.write));
-        CompletableFuture<Long> wanted = nextEntry;
         gathered.clear();
         gatheredBytes = 0;
+        refuse(writes);
+        refuseEntry(leading.notLeader(replica.shard()));
+    }
+
+    private void refuseEntry(BraidException why) {
+        CompletableFuture<Long> wanted = nextEntry;
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
-        refuse(writes);
-        wanted.completeExceptionally(leading.notLeader(replica.shard()));
+        lowestStamp = Stamps.NONE;
+        wanted.completeExceptionally(why);
     }
 
     private void refuse(List<Write> writes) {
@@ -327,6 +338,18 @@ final class Proposer {
     }
 
     long nextStamp() {
-        return Math.max(replica.lastStamp() + 1, leading.tickStamp());
+        return nextStampAt(leading.tickStamp());
+    }
+
+    private long nextStampAt(long clockStamp) {
+        return Math.max(
+                replica.lastStamp() + 1, Math.min(clockStamp, shard.dateNote().clockLimit()));
+    }
+
+    private BraidException belowCeiling() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "The clocks have gone back, and shard " + shard.id() + " waits for the catalog's record of that.",
+                10);
     }
 }

@@ -71,6 +71,7 @@ public final class Shard implements StateMachine {
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
+    private DateNote dateNote = DateNote.NONE;
     private EraStart eraStart = EraStart.NONE;
     private @Nullable Prepared prepared;
     private long closedStamp = Stamps.NONE;
@@ -287,6 +288,10 @@ public final class Shard implements StateMachine {
         return eraStart;
     }
 
+    DateNote dateNote() {
+        return dateNote;
+    }
+
     ProducerStates sessions() {
         return sessions;
     }
@@ -301,6 +306,7 @@ public final class Shard implements StateMachine {
         Command command = commandOf(entry);
         Sequencer sequencer = new Sequencer();
         prepared = new Prepared(command, sequencer);
+        long lastChange = logs.lastStamp();
         if (command instanceof Block block) {
             advanceTo(entry);
             sequencer.apply(entry.stamp(), block, sessions, logs::append);
@@ -308,6 +314,7 @@ public final class Shard implements StateMachine {
             advanceTo(entry);
             sequencer.apply(entry.stamp(), append.batches(), sessions, logs::append);
         }
+        marks.gaps.onChange(lastChange, logs.lastStamp());
     }
 
     @Override
@@ -462,9 +469,17 @@ public final class Shard implements StateMachine {
             return refusal;
         }
         List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
+        if (changed.size() == 1 && changed.get(0).key().equals(DateNote.KEY)) {
+            readDateNote();
+        }
         watches.onRegistersChanged();
         shards.tell(observer -> observer.onRegisters(this, changed));
         return null;
+    }
+
+    private void readDateNote() {
+        dateNote = DateNote.in(registers);
+        context.catalog().hearOf(dateNote.shifts());
     }
 
     /**
@@ -531,6 +546,7 @@ public final class Shard implements StateMachine {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
         sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
+        readDateNote();
         marks = new LogMarks(saved.marks);
         eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
         held = lacksRecord();

@@ -1,8 +1,7 @@
 package braid.shard;
 
-import braid.catalog.Catalog;
-import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.model.Dates;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -17,7 +16,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other's shards. Tags 60 to 79, 108 and 115. */
+/** What nodes ask of each other's shards. Tags 60 to 79 and 115. */
 public final class ShardProtocol implements Vocabulary.Protocol {
     /** No cuts. It is one array, so that equal counts are equal records. */
     private static final long[] WHOLE = {};
@@ -56,9 +55,16 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * @param epochs the leader epochs from the watch's last position to there; empty while the replica has not reached it
      * @param heldBack the weight of the entry right after {@code through}, if that is too large to be sent before it is
      *     {@linkplain Allow allowed}; or 0
+     * @param shifts those of the {@link DateNote}, or none if the watch has had them
      */
     @Tag(61)
-    public record News(int id, long through, List<Piece> pieces, List<Timeline.Step> epochs, int heldBack)
+    public record News(
+            int id,
+            long through,
+            List<Piece> pieces,
+            List<Timeline.Step> epochs,
+            int heldBack,
+            List<Dates.Shift> shifts)
             implements Message {
         public static int weightOf(Piece piece) {
             return piece.storedBytes() + 160;
@@ -157,23 +163,6 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
     @Tag(74)
     public record FixStart(int shard) implements ToShard<Stamped> {}
-
-    /** Tells the catalog's leader of a stamp that is far ahead of the sender's clock. */
-    @Tag(108)
-    public record Redate(long stamp) implements ToShard<Done> {
-        @Override
-        public int shard() {
-            return Catalog.SHARD;
-        }
-    }
-
-    /** Asks for the stamp of the first change after a stamp, or for the very next stamp if that change is trimmed. It is the highest stamp if there is none. */
-    @Tag(382)
-    public record FirstChange(int shard, long after) implements ToShard<Stamped> {}
-
-    /** Asks a shard that has closed a stamp for the stamp of its last change, kept or not. */
-    @Tag(394)
-    public record NewestChange(int shard, long closed) implements ToShard<Stamped> {}
 
     @Tag(79)
     public record ReadClock() implements Request<ClockRead> {}

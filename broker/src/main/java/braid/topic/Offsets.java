@@ -8,6 +8,7 @@ import braid.catalog.Catalog.Recovery;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Moment;
@@ -225,11 +226,19 @@ final class Offsets {
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }
 
-    /** Is refused like a search by the time of saving. What else was trimmed may have had any timestamp. */
+    /**
+     * Is refused like a search by the time of saving. What else was trimmed may have had any timestamp, as may a change that
+     * a leap of the clocks has dated in the future.
+     */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        return from(firstStampAt(millis), first, last)
-                .thenCompose(kept -> each((shard, set) -> leaders.call(new FindTimestamp(
-                                shard, set, first.stamp(), last.stamp(), millis, firstStampAt(millis)))
+        Dates dates = context.catalog().dates();
+        long due = dates.isToCome(millis, context.loop().wallMicros() / 1000)
+                ? dates.presentStampAt(millis)
+                : firstStampAt(millis);
+        long firstStamp = first.stamp() >= dates.lastBoundary() ? due : firstStampAt(millis);
+        return from(due, first, last)
+                .thenCompose(kept -> each((shard, set) -> leaders.call(
+                                new FindTimestamp(shard, set, first.stamp(), last.stamp(), millis, firstStamp))
                         .thenApply(Stamped::stamp)))
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
                 .thenCompose(stamp ->

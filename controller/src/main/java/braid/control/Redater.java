@@ -7,44 +7,56 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.Dates;
+import braid.model.Dates.Span;
 import braid.model.ErrorCode;
-import braid.model.Moment;
-import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
+import braid.shard.Ceilings;
 import braid.shard.DateCheck;
+import braid.shard.DateNote;
+import braid.shard.DateProtocol.AwaitOutcome;
+import braid.shard.DateProtocol.Gaps;
+import braid.shard.DateProtocol.ReadGaps;
+import braid.shard.DateProtocol.Redate;
+import braid.shard.DateProtocol.SetCeiling;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.FirstChange;
-import braid.shard.ShardProtocol.NewestChange;
 import braid.shard.ShardProtocol.ReadClock;
-import braid.shard.ShardProtocol.Redate;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
+import braid.wire.Message;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * On the catalog's leader: if stamps are far ahead of every clock, records that they lead them from now on. That dates every
  * later stamp, so it waits until each shard takes part. One that is out of reach may have right clocks, and be saving changes.
+ *
+ * <p>No change may get a second time. So every shard first takes the shift's boundary as a {@linkplain DateNote ceiling}, and
+ * only then does the catalog decide. Once all shards are past the boundary, the gaps between the changes before it are recorded.
  */
 final class Redater {
     private static final Logger LOG = LoggerFactory.getLogger(Redater.class);
     /** Clocks that have gone back further have lost their setting, and stamps would not have the range for many such leads. */
     private static final long MOST_LEAD_MILLIS = Duration.ofDays(20 * 365).toMillis();
 
+    private static final long LOOK_MICROS = 1_000_000;
+    private static final int GAPS_PER_SHIFT = 16;
+
     private final NodeContext context;
     private final Editor editor;
     private CompletableFuture<Done> running = completedFuture(new Done());
+    private long lookedThrough;
 
     Redater(NodeContext context, Editor editor) {
         this.context = context;
@@ -52,92 +64,103 @@ final class Redater {
     }
 
     void start(Shards shards) {
-        shards.serve(FirstChange.class, Redater::firstChange);
-        shards.serve(NewestChange.class, Redater::newestChange);
-        shards.serve(Redate.class, (shard, request) -> {
+        shards.serve(Redate.class, (own, request) -> {
             if (running.isDone()) {
-                running = redate(request.stamp());
+                running = redate(own, request.stamp());
             }
             return running.copy();
         });
+        // The entry shows that no other node leads, and settles an edit whose fate was in doubt.
+        shards.serve(
+                AwaitOutcome.class,
+                (own, request) -> running.exceptionally(calledOff -> new Done())
+                        .thenCompose(ended -> editor.confirm(own))
+                        .thenApply(confirmed -> new Done()));
+        editor.whileLeading(LOOK_MICROS, this::recordGaps);
+        new Ceilings(context.loop(), context.catalog(), context.leaders()).start(shards);
     }
 
-    /** All shards are closed first. A leader that has not heard of the shift then finds its stamps ahead, and asks. */
-    private CompletableFuture<Done> redate(long stamp) {
+    private CompletableFuture<Done> redate(Shard own, long stamp) {
         if (!needsShift(stamp, 0)) {
             return completedFuture(new Done());
         }
         return mostAheadMillis()
                 .thenCompose(ahead -> !needsShift(stamp, ahead)
                         ? completedFuture(new Done())
-                        : closeAll().thenCompose(highest -> shift(highest, ahead)));
+                        : askAll(shard -> new Close(shard, Stamps.NONE))
+                                .thenCompose(closed -> shift(
+                                        own,
+                                        closed.stream()
+                                                .mapToLong(Stamped::stamp)
+                                                .max()
+                                                .orElseThrow(),
+                                        ahead)));
     }
 
-    private CompletableFuture<Long> closeAll() {
-        return askAll(shard -> new Close(shard, Stamps.NONE))
-                .thenApply(Collections::max)
-                .thenCompose(
-                        highest -> askAll(shard -> new Close(shard, highest)).thenApply(closed -> highest));
-    }
-
-    private CompletableFuture<Done> shift(long highest, long aheadMillis) {
-        Dates dates = context.catalog().dates();
-        long lead = leadOf(highest, aheadMillis);
-        return firstTaken(dates, Stamps.toMillis(highest) - lead, highest)
-                .thenCombine(
-                        idleMillis(highest),
-                        (taken, idle) -> new Dates.Shift(
-                                highest, lead, taken, idle, context.catalog().epoch()))
-                .thenCompose(shift -> editor.edit(draft -> {
+    /** Decides in the term in which it began, since a leader in between may have told the shards that nothing will come. */
+    private CompletableFuture<Done> shift(Shard own, long highest, long aheadMillis) {
+        long term = own.replica().term();
+        long boundary = DateNote.ceilingAbove(highest);
+        long lead = leadOf(boundary, aheadMillis);
+        return askAll(shard -> new SetCeiling(shard, boundary))
+                .thenCompose(set -> editor.edit(draft -> {
+                    Dates dates = context.catalog().dates();
                     // The clocks may have been set right meanwhile.
-                    boolean holds = leadOf(highest, aheadMillis) > lead - DateCheck.LEAST_LEAD_MILLIS;
+                    boolean holds = leadOf(boundary, aheadMillis) > lead - DateCheck.LEAST_LEAD_MILLIS;
                     if (holds
                             && needsShift(highest, aheadMillis)
-                            && dates.equals(context.catalog().dates())) {
+                            && own.replica().term() == term
+                            && highest > dates.lastBoundary()) {
                         LOG.warn(
                                 "All clocks have gone back. From now on stamps lead them by {}",
                                 Duration.ofMillis(lead));
-                        draft.put(Schema.DATES, "", dates.with(shift));
+                        draft.put(
+                                Schema.DATES,
+                                "",
+                                dates.with(new Dates.Shift(
+                                        boundary, lead, context.catalog().epoch())));
                     }
-                }));
+                }))
+                .thenApply(decided -> {
+                    editor.attempt(this::recordGaps);
+                    return decided;
+                });
     }
 
-    /** Returns the first time after this one that a change may have. */
-    private CompletableFuture<Long> firstTaken(Dates dates, long afterMillis, long highest) {
-        return Futures.all(dates.mayHaveChangesAfter(afterMillis, highest).stream()
-                        .map(span -> askAll(shard -> new FirstChange(shard, span.after()))
-                                .thenApply(Collections::min)
-                                .thenApply(first -> first <= span.through() ? dates.millisOf(first) : Long.MAX_VALUE))
-                        .toList())
-                .thenApply(firsts -> firsts.stream().reduce(Long.MAX_VALUE, Math::min));
-    }
-
-    /** Only the last trimmed change is known, so any stamp before it may have had one too. */
-    private static CompletableFuture<Stamped> firstChange(Shard shard, FirstChange request) {
-        return shard.logs()
-                .firstStampReaching(PartitionSet.ALL, request.after(), new Moment(Long.MIN_VALUE, Stamps.NONE))
-                .thenCompose(kept -> shard.logs()
-                        .earliest(PartitionSet.ALL)
-                        .thenApply(trimmed ->
-                                trimmed > request.after() ? request.after() + 1 : kept.orElse(Long.MAX_VALUE)))
-                .thenApply(Stamped::new);
-    }
-
-    private CompletableFuture<Long> idleMillis(long highest) {
-        return askAll(shard -> new NewestChange(shard, highest))
-                .thenApply(lasts -> Math.max(0, Stamps.toMillis(highest) - Stamps.toMillis(Collections.max(lasts))));
-    }
-
-    private static CompletableFuture<Stamped> newestChange(Shard shard, NewestChange request) {
-        if (shard.closedStamp() < request.closed()) {
-            throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
+    /** Until this is done, a start at a time that the clocks show again gives too much. */
+    private CompletableFuture<?> recordGaps() {
+        Dates dates = context.catalog().dates();
+        long known = dates.gaps().stream().mapToLong(Span::through).max().orElse(Stamps.NONE);
+        long boundary = dates.lastBoundary();
+        // A ceiling leaves a gap just before its boundary. A shift of an earlier release may have none, and is looked
+        // at once.
+        if (known == boundary || lookedThrough == boundary) {
+            return completedFuture(null);
         }
-        return completedFuture(new Stamped(shard.logs().lastStamp()));
+        return askAll(shard -> new ReadGaps(shard, boundary))
+                .thenApply(
+                        all -> all.stream().map(Gaps::spans).reduce(List.of(new Span(known, boundary)), Span::common))
+                .thenCompose(gaps -> editor.edit(draft -> {
+                    if (dates.equals(context.catalog().dates()) && !gaps.isEmpty()) {
+                        draft.put(Schema.DATES, "", dates.withGaps(widestAndLastOf(gaps)));
+                    }
+                }))
+                .thenRun(() -> lookedThrough = boundary);
     }
 
-    private CompletableFuture<List<Long>> askAll(IntFunction<ToShard<Stamped>> request) {
+    private static List<Span> widestAndLastOf(List<Span> gaps) {
+        int last = gaps.size() - 1;
+        return Stream.concat(
+                        gaps.subList(0, last).stream()
+                                .sorted(Comparator.comparingLong(Span::width).reversed())
+                                .limit(GAPS_PER_SHIFT),
+                        Stream.of(gaps.get(last)))
+                .toList();
+    }
+
+    private <R extends Message> CompletableFuture<List<R>> askAll(IntFunction<ToShard<R>> request) {
         return Futures.all(IntStream.range(0, context.catalog().shards())
-                .mapToObj(shard -> context.leaders().call(request.apply(shard)).thenApply(Stamped::stamp))
+                .mapToObj(shard -> context.leaders().call(request.apply(shard)))
                 .toList());
     }
 

@@ -2,16 +2,19 @@ package braid.model;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How a cluster's stamps translate into times. They are the same until all its clocks go back. Stamps cannot follow, so from
  * then on they lead the clocks by a constant.
  *
  * @param shifts oldest first
+ * @param gaps some runs of stamps before the last shift in which no shard has ever had a change
  */
-public record Dates(List<Shift> shifts) {
+public record Dates(List<Shift> shifts, List<Span> gaps) {
     public static final Dates NONE = new Dates(List.of());
 
     /** A reader's clock may be this far ahead of the node's, and its "now" is still not the future. */
@@ -20,18 +23,49 @@ public record Dates(List<Shift> shifts) {
     /**
      * The stamps above {@code after} lead the clocks by so much.
      *
-     * @param takenFromMillis of the times that the clocks had yet to show again, the first at which a change was saved
-     * @param idleMillis how far stamps had come since the last change, as they do when the clocks leap ahead
+     * @param takenFromMillis how releases up to 0.5.0 recorded a gap, or 0: of the times that the clocks had yet to show again,
+     *     the first at which a change was saved
+     * @param idleMillis the other gap that they recorded, or 0: how far stamps had come since the last change
      * @param epoch of the catalog that decided it
      */
-    public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis, long epoch) {}
+    public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis, long epoch) {
+        public Shift(long after, long leadMillis, long epoch) {
+            this(after, leadMillis, 0, 0, epoch);
+        }
+    }
 
-    public record Span(long after, long through) {}
+    public record Span(long after, long through) {
+        public long width() {
+            return through - after;
+        }
+
+        /** Returns the stamps that are in both of two lists. */
+        public static List<Span> common(List<Span> some, List<Span> others) {
+            return some.stream()
+                    .flatMap(one -> others.stream()
+                            .map(other ->
+                                    new Span(Math.max(one.after, other.after), Math.min(one.through, other.through))))
+                    .filter(span -> span.width() > 0)
+                    .toList();
+        }
+    }
+
+    /** The time of a stamp follows from the shifts alone. */
+    public Dates(List<Shift> shifts) {
+        this(shifts, List.of());
+    }
 
     public Dates with(Shift shift) {
-        List<Shift> all = new ArrayList<>(shifts);
-        all.add(shift);
-        return new Dates(List.copyOf(all));
+        return new Dates(Stream.concat(shifts.stream(), Stream.of(shift)).toList(), gaps);
+    }
+
+    public Dates withGaps(List<Span> more) {
+        return new Dates(shifts, Stream.concat(gaps.stream(), more.stream()).toList());
+    }
+
+    /** Returns the stamp after which the last shift applies, or {@link Stamps#NONE}. */
+    public long lastBoundary() {
+        return boundaryBefore(shifts.size());
     }
 
     /** Returns by how much new stamps lead the clocks. */
@@ -68,20 +102,26 @@ public record Dates(List<Shift> shifts) {
     }
 
     /**
-     * Returns the first stamp of a time. That is where the clocks first reached it, with one exception. A time since they
-     * went back is looked for after that, as long as all that this passes over is dated before it or in the future.
+     * Returns the first stamp of a time. That is where the clocks first reached it, with one exception. A time that they show
+     * again is looked for after they went back, as long as all that this passes over is dated before it or in the future.
      */
     public long firstStampAt(long millis, long nowMillis) {
-        int passed = shifts.size();
-        while (passed > 0 && !passesOnlyMisdated(passed - 1, millis, nowMillis)) {
-            passed--;
-        }
-        while (passed < shifts.size()
-                && (millis > fromMillis(passed) || passesOnlyEarlier(passed, millis, nowMillis))) {
+        int passed = 0;
+        while (passed < shifts.size() && mayPass(passed, millis, nowMillis)) {
             passed++;
         }
-        long lead = leadBefore(passed);
-        return Stamps.ofMillis(Math.min(millis, Long.MAX_VALUE - lead) + lead);
+        return stampBefore(passed, millis);
+    }
+
+    /** Returns the first stamp of a time as the clocks show it since they last went back. */
+    public long presentStampAt(long millis) {
+        return stampBefore(shifts.size(), millis);
+    }
+
+    /** Returns whether a time is in the future, and no change was saved between now and then before the clocks went back. */
+    public boolean isToCome(long millis, long nowMillis) {
+        return millis > nowMillis
+                && IntStream.range(0, shifts.size()).allMatch(index -> hasNoChange(index, nowMillis, millis));
     }
 
     /**
@@ -120,46 +160,53 @@ public record Dates(List<Shift> shifts) {
     }
 
     /**
-     * Returns the stamps up to {@code through} that may have a change dated after a time. Shifts have recorded where there is
-     * none, which shards no longer know once they have trimmed a later change.
+     * Returns whether a start at a time may pass over the stamps between a shift and the one before. Once the clocks are where
+     * they went back from, they may have been behind meanwhile, and have misdated later changes. So then it may only if no
+     * change has a time that they showed twice.
      */
-    public List<Span> mayHaveChangesAfter(long millis, long through) {
-        return IntStream.rangeClosed(0, shifts.size())
-                .mapToObj(i -> new Span(
-                        Math.max(
-                                i == 0 ? Stamps.NONE : shifts.get(i - 1).after,
-                                Stamps.ofMillis(firstTakenMillis(i, millis) + leadBefore(i)) - 1),
-                        i < shifts.size() ? lastTakenStamp(shifts.get(i)) : through))
-                .filter(span -> span.after < span.through)
-                .toList();
-    }
-
-    /** Returns the first time after this one that a change between a shift and the one before may have. */
-    private long firstTakenMillis(int index, long afterMillis) {
-        long first = afterMillis + 1;
-        for (int i = shifts.size() - 1; i >= index; i--) {
-            if (backToMillis(i) < first) {
-                first = Math.max(first, Math.min(shifts.get(i).takenFromMillis, fromMillis(index) + 1));
-            }
+    private boolean mayPass(int index, long millis, long nowMillis) {
+        if (millis > fromMillis(index)) {
+            return true;
+        } else if (millis > nowMillis + SKEW_MILLIS) {
+            return false;
         }
-        return first;
+        return nowMillis < fromMillis(index)
+                ? hasNoChange(index, millis, nowMillis)
+                : backToMillis(index) < millis && hasNoChange(index, backToMillis(index) + 1, nowMillis);
     }
 
-    private static long lastTakenStamp(Shift shift) {
-        return Math.min(shift.after, Stamps.ofMillis(Stamps.toMillis(shift.after) - shift.idleMillis + 1) - 1);
+    /** Returns whether it is known that no change between a shift and the one before is dated from one time through another. */
+    private boolean hasNoChange(int index, long firstMillis, long lastMillis) {
+        long clear = Math.max(boundaryBefore(index), stampBefore(index, firstMillis) - 1);
+        for (Span gap : gapsBefore(index)) {
+            clear = gap.after <= clear ? Math.max(clear, gap.through) : clear;
+        }
+        long last = Math.min(lastMillis, fromMillis(index));
+        return clear >= Math.min(shifts.get(index).after, stampBefore(index, last + 1) - 1);
     }
 
-    private boolean passesOnlyMisdated(int index, long millis, long nowMillis) {
-        return backToMillis(index) < millis
-                && millis <= nowMillis + SKEW_MILLIS
-                && nowMillis < shifts.get(index).takenFromMillis;
+    /** Returns the gaps in order, with those that earlier releases have recorded between a shift and the one before. */
+    private List<Span> gapsBefore(int index) {
+        List<Span> all = new ArrayList<>(gaps);
+        for (int later = index; later < shifts.size(); later++) {
+            all.add(new Span(
+                    stampBefore(index, backToMillis(later) + 1) - 1,
+                    stampBefore(index, shifts.get(later).takenFromMillis) - 1));
+        }
+        Shift shift = shifts.get(index);
+        all.add(new Span(stampBefore(index, fromMillis(index) - shift.idleMillis + 1) - 1, shift.after));
+        all.sort(Comparator.comparingLong(Span::after));
+        return all;
     }
 
-    /** Once the clocks are where they went back from, they may have been behind meanwhile, and have misdated later changes. */
-    private boolean passesOnlyEarlier(int index, long millis, long nowMillis) {
-        return fromMillis(index) - shifts.get(index).idleMillis < millis
-                && millis <= nowMillis + SKEW_MILLIS
-                && nowMillis < fromMillis(index);
+    /** Returns the first stamp of a time by the lead before a shift. */
+    private long stampBefore(int index, long millis) {
+        long lead = leadBefore(index);
+        return Stamps.ofMillis(Math.min(millis, Long.MAX_VALUE - lead) + lead);
+    }
+
+    private long boundaryBefore(int index) {
+        return index == 0 ? Stamps.NONE : shifts.get(index - 1).after;
     }
 
     /** Returns the time that the clocks went back from. */

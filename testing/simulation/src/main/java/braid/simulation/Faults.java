@@ -345,7 +345,7 @@ final class Faults {
 
     private void stepClock(SimNode node) {
         long reach = cluster.pick(List.of(1L, 2_000L, 600_000L, LONGEST_LEAP_MILLIS));
-        node.setClockOffset(Duration.ofMillis(random.nextLong(-reach, reach)));
+        setClock(node, Duration.ofMillis(random.nextLong(-reach, reach)));
     }
 
     /** Puts most clocks ahead by the same time, far beyond the retention. */
@@ -353,8 +353,13 @@ final class Faults {
         List<SimNode> misled =
                 cluster.nodes.stream().filter(node -> random.nextInt(5) > 0).toList();
         Duration offset = Duration.ofMillis(random.nextLong(LONGEST_LEAP_MILLIS));
-        misled.forEach(node -> node.setClockOffset(offset));
-        return () -> misled.forEach(node -> node.setClockOffset(Duration.ZERO));
+        misled.forEach(node -> setClock(node, offset));
+        return () -> misled.forEach(node -> setClock(node, Duration.ZERO));
+    }
+
+    private void setClock(SimNode node, Duration offset) {
+        node.setClockOffset(offset);
+        cluster.times.onClockStepped();
     }
 
     private void replaceDisk(SimDisk.@Nullable Image backup) {

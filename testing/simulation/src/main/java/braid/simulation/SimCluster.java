@@ -28,6 +28,7 @@ import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ final class SimCluster {
     final Plan plan;
     final List<SimNode> nodes = new ArrayList<>();
     final History history = new History();
+    final Times times = new Times(nodes);
     /** The operator's client, which no fault touches. */
     final BraidClient operator;
 
@@ -84,6 +86,9 @@ final class SimCluster {
     private final Map<Integer, Long> prunedThrough = new TreeMap<>();
     private final List<Long> sentAtMillis = new ArrayList<>();
     private final Set<Dates> datings = new HashSet<>(Set.of(Dates.NONE));
+    /** By feed and version, the last epoch of the catalog in which a layout was seen. */
+    private final Map<List<Number>, Long> layoutEpochs = new HashMap<>();
+
     private int clients;
     private long lastEpoch;
     private boolean initGiven;
@@ -242,6 +247,7 @@ final class SimCluster {
                 && position.equals(new Position(
                         change.stamp(), PartitionIds.of(write.table().id(), change.partition()), change.sequence()));
         check(agrees, "A change disagrees with its cursor", change);
+        times.onShown(write, change.stamp(), change.time().toEpochMilli());
         return write;
     }
 
@@ -260,6 +266,9 @@ final class SimCluster {
     /** Checks the whole history, and that no node has read a partition without news. */
     void verify() {
         history.verify(this::feed);
+        if (history.loss() == null) {
+            times.verify();
+        }
         for (SimNode node : nodes) {
             check(
                     !node.isRunning() || node.counter("empty_partition_reads_total") == 0,
@@ -356,9 +365,14 @@ final class SimCluster {
     }
 
     /** A recovered catalog that has lost a move's outcome, but not its proposal, makes the move again at a later stamp. */
-    private void forgetIfDecidedAnew(Feed known, Layout present) {
+    private void forgetIfDecidedAnew(Feed known, Layout present, long epoch) {
+        Long seenIn = layoutEpochs.put(List.of(known.id(), present.version()), epoch);
         if (known.layouts().stream()
                 .anyMatch(lost -> lost.version() == present.version() && lost.since() < present.since())) {
+            check(
+                    seenIn == null || seenIn < epoch,
+                    "A layout that the catalog had kept has got another stamp",
+                    present);
             List<Layout> earlier = known.layouts().stream()
                     .filter(layout -> layout.version() < present.version())
                     .toList();
@@ -372,7 +386,7 @@ final class SimCluster {
     private void learn(Feed copy, long epoch) {
         lastEpoch = Math.max(lastEpoch, epoch);
         if (epoch > 0 && epoch == lastEpoch) {
-            copy.keptLayouts().forEach(layout -> forgetIfDecidedAnew(feed(copy.id()), layout));
+            copy.keptLayouts().forEach(layout -> forgetIfDecidedAnew(feed(copy.id()), layout, epoch));
         }
         Feed known = feed(copy.id());
         if (copy.settled() > known.settled()) {

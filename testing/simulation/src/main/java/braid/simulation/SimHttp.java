@@ -162,12 +162,12 @@ final class SimHttp {
         boolean agrees = change.required("table").asText().equals(write.table().name())
                 && change.required("op").asText().equals(value.isNull() ? "delete" : "put")
                 && change.required("partition").asInt() == PartitionIds.partition(position.partition())
-                && change.required("sequence").asLong() == position.sequence()
-                && cluster.datings().stream()
-                        .anyMatch(dates -> dates.millisOf(position.stamp())
-                                == Instant.parse(change.required("time").asText())
-                                        .toEpochMilli());
+                && change.required("sequence").asLong() == position.sequence();
         check(agrees, "A change disagrees with its cursor", change);
+        cluster.times.onShown(
+                write,
+                position.stamp(),
+                Instant.parse(change.required("time").asText()).toEpochMilli());
         return write;
     }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -31,6 +32,7 @@ final class SimHttpReader implements SimHttp.Listener {
     private final int stream;
     private final boolean untilNow;
     private final Reading reading;
+    private final LongSupplier lowestClockMillis;
     private String from;
     private int status;
     private boolean closed;
@@ -43,6 +45,7 @@ final class SimHttpReader implements SimHttp.Listener {
         this.feed = feed;
         this.stream = stream;
         this.from = from;
+        this.lowestClockMillis = cluster.times.watchClocks();
         this.untilNow = untilNow;
         boolean isTime = from.contains(":");
         Cursor cursor = isTime || from.equals("earliest") || from.equals("latest") ? null : Cursor.parse(from);
@@ -89,6 +92,7 @@ final class SimHttpReader implements SimHttp.Listener {
                         "A start by time is at another time",
                         this,
                         position);
+                cluster.times.onStart(millis, position.stamp(), lowestClockMillis.getAsLong());
                 reading.startsAfter(position);
             }
             onCursor(Cursor.parse(start));
@@ -191,7 +195,9 @@ final class SimHttpReader implements SimHttp.Listener {
         } else if (code == ErrorCode.CURSOR_EXPIRED) {
             reading.onExpired(cluster.trimmableWrites(), cluster.prunedThrough(feed.id()));
         } else if (code == ErrorCode.CONFLICT && from.contains(":")) {
-            check(wasShownBeforeAShift(Instant.parse(from)), "A start by time was refused", this, refusal);
+            Instant time = Instant.parse(from);
+            boolean wasInTheFuture = time.toEpochMilli() > lowestClockMillis.getAsLong() + 10_000;
+            check(wasInTheFuture && wasShownBeforeAShift(time), "A start by time was refused", this, refusal);
         } else {
             boolean resizeWasLost = code == ErrorCode.NOT_FOUND
                     && cluster.history.loss() != null

@@ -45,7 +45,7 @@ final class SimWriter {
                 saved -> {
                     unanswered--;
                     cluster.history.acknowledged(write, saved.partition(), saved.sequence(), saved.stamp());
-                    checkStamp(write);
+                    checkTime(write, saved.stamp(), saved.time().toEpochMilli());
                 },
                 refusal -> {
                     unanswered--;
@@ -69,15 +69,12 @@ final class SimWriter {
     }
 
     /** Readers ask for times far ahead. If one of those ever became a stamp, it would show here. */
-    private void checkStamp(Write write) {
+    private void checkTime(Write write, long stamp, long millis) {
+        cluster.times.onReceipt(write, stamp, millis);
         long latest = cluster.nodes.stream()
                 .mapToLong(SimNode::highestClockMillis)
                 .max()
                 .orElseThrow();
-        check(
-                cluster.datings().stream()
-                        .anyMatch(dates -> dates.millisOf(write.position().stamp()) <= latest + STAMP_LEAD_MILLIS),
-                "A stamp is ahead of every clock",
-                write);
+        check(millis <= latest + STAMP_LEAD_MILLIS, "A stamp is ahead of every clock", write);
     }
 }

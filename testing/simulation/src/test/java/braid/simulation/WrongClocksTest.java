@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,8 +19,8 @@ import braid.model.Table;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.shard.DateProtocol.SetCeiling;
 import braid.shard.ShardProtocol.ClockRead;
-import braid.shard.ShardProtocol.NewestChange;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -506,18 +505,17 @@ class WrongClocksTest extends Story {
         assertThat(read(ReadOptions.feed("changes").untilNow()).get(4).time()).isBefore(soon);
     }
 
-    @ExpectedToFail
+    @Test
     void aStartByTimeWorksThoughChangesWereSavedInALeapBeforeAnOvershoot() {
         leapWithAChangeAndLetItExpire(Duration.ofMinutes(-1));
         Instant now = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
 
         assertThatCode(() ->
                         read(ReadOptions.feed("changes").from(Start.at(now)).untilNow()))
-                .as(SYMPTOM)
                 .doesNotThrowAnyException();
     }
 
-    @ExpectedToFail
+    @Test
     void aStartByTimeWorksThoughAChangeWasSavedWhileTheShiftWasRecorded() {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         save(keyIn(0));
@@ -525,7 +523,7 @@ class WrongClocksTest extends Story {
         pass(3);
         read(ReadOptions.feed("changes").untilNow());
         network.intercept((from, to, envelope, wire) ->
-                wire.accept(envelope, envelope.message() instanceof NewestChange ? 2_500_000 : 0));
+                wire.accept(envelope, envelope.message() instanceof SetCeiling ? 2_500_000 : 0));
         setAllClocks(Duration.ofMinutes(-1), false);
         save(2, this::keyIn);
         await(() -> leadMillis() > 0);
@@ -534,11 +532,10 @@ class WrongClocksTest extends Story {
 
         assertThatCode(() ->
                         read(ReadOptions.feed("changes").from(Start.at(now())).untilNow()))
-                .as(SYMPTOM)
                 .doesNotThrowAnyException();
     }
 
-    @ExpectedToFail
+    @Test
     void aStartByTimeWorksAfterALeapThatOutlastedRetention() {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         leapUntilItsChangeHasExpired();
@@ -548,11 +545,10 @@ class WrongClocksTest extends Story {
 
         assertThatCode(() ->
                         read(ReadOptions.feed("changes").from(Start.at(now())).untilNow()))
-                .as(SYMPTOM)
                 .doesNotThrowAnyException();
     }
 
-    @ExpectedToFail
+    @Test
     void aKafkaSearchForAFutureTimeFindsNoneOnceALeapHasExpired() {
         leapWithAChangeAndLetItExpire(Duration.ZERO);
         long soon = cluster.operatorHost.loop().wallMicros() / 1000 + 60_000;
@@ -560,7 +556,7 @@ class WrongClocksTest extends Story {
         var found = cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, soon));
         await(found::isDone);
 
-        assertThat(found).as(SYMPTOM).isCompleted();
+        assertThat(found).isCompleted();
     }
 
     /** The change of the leap is in another table. */

@@ -1,0 +1,83 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.simulation.check.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Checks the times that clients are shown: each change has one, and a start by time passes over none that is due. */
+final class Times {
+    /** After a loss, a write may be saved again. */
+    private record Saving(Write write, long stamp) {}
+
+    private record Start(long millis, long afterStamp, long lowestClockMillis) {}
+
+    private final List<SimNode> nodes;
+    private final Map<Saving, Long> shown = new LinkedHashMap<>();
+    private final Map<Write, Long> inReceipts = new HashMap<>();
+    private final Map<Write, Long> inKafkaRecords = new LinkedHashMap<>();
+    private final List<Start> starts = new ArrayList<>();
+    private final List<Long> lowestClockAfterSteps = new ArrayList<>();
+
+    Times(List<SimNode> nodes) {
+        this.nodes = nodes;
+    }
+
+    void onShown(Write write, long stamp, long millis) {
+        long first = shown.computeIfAbsent(new Saving(write, stamp), unseen -> millis);
+        check(first == millis, "A change has two times", write, first, millis);
+    }
+
+    /** Is for the library's writes, which have no timestamp of a producer. */
+    void onReceipt(Write write, long stamp, long millis) {
+        onShown(write, stamp, millis);
+        inReceipts.put(write, millis);
+    }
+
+    void onKafkaRecord(Write write, long timestamp) {
+        long first = inKafkaRecords.computeIfAbsent(write, unseen -> timestamp);
+        check(first == timestamp, "A Kafka record has two timestamps", write, first, timestamp);
+    }
+
+    void onStart(long millis, long afterStamp, long lowestClockMillis) {
+        starts.add(new Start(millis, afterStamp, lowestClockMillis));
+    }
+
+    void onClockStepped() {
+        lowestClockAfterSteps.add(lowestClockMillis());
+    }
+
+    /** Returns what gives the earliest time that any node's clock has shown since this call. */
+    LongSupplier watchClocks() {
+        long present = lowestClockMillis();
+        int steps = lowestClockAfterSteps.size();
+        return () -> lowestClockAfterSteps.stream().skip(steps).reduce(present, Math::min);
+    }
+
+    /** Is for a run without a loss, since neither a Kafka record nor a start says which history it is of. */
+    void verify() {
+        inKafkaRecords.forEach((write, timestamp) -> check(
+                inReceipts.getOrDefault(write, timestamp).equals(timestamp),
+                "A Kafka record has another time than its receipt",
+                write));
+        for (Start start : starts) {
+            shown.forEach((saving, millis) -> check(
+                    saving.stamp > start.afterStamp || millis < start.millis || millis > start.lowestClockMillis,
+                    "A start by time has passed over a change that is dated neither before it nor in the future",
+                    start,
+                    saving));
+        }
+    }
+
+    private long lowestClockMillis() {
+        return nodes.stream()
+                .mapToLong(node -> node.host.loop().wallMicros() / 1000)
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,143 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.catalog.Schema;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.shard.DateProtocol.SetCeiling;
+import braid.testing.SimHost;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every read of a change shows the same time, whatever happens while the clocks' going back is recorded. */
+final class OneTimeTest extends Story {
+    private static final int SHARDS = 6;
+
+    /** With 48, the clocks leap past the shift's boundary before it is decided, and then go back again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 48})
+    void aChangeKeepsItsTimeThoughTheShiftOfDatesIsSlow(int hoursMeanwhile) {
+        startADayAhead(3);
+        int prompt = delayOneCeiling(4_000_000);
+        setAllClocks(0);
+        pass(1);
+        setAllClocks(hoursMeanwhile);
+        pass(1);
+        save(keyIn(prompt));
+        List<Instant> first = times();
+        assertThat(isShiftRecorded()).isFalse();
+
+        setAllClocks(0);
+        await(this::isShiftRecorded);
+        pass(1);
+
+        assertThat(times()).isEqualTo(first);
+        assertANewChangeIsDated(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 48})
+    void shardsGoOnIfTheCatalogsLeaderDiesInTheMidst(int hoursAfterwards) {
+        startADayAhead(3);
+        delayOneCeiling(4_000_000);
+        setAllClocks(0);
+        pass(2);
+        save(SHARDS, this::keyIn);
+        List<Instant> first = times();
+        assertThat(isShiftRecorded()).isFalse();
+
+        leaderOf(Catalog.SHARD).host.crash();
+        network.intercept(null);
+        setAllClocks(hoursAfterwards);
+        pass(8);
+
+        assertThat(times()).isEqualTo(first);
+        assertANewChangeIsDated(hoursAfterwards);
+    }
+
+    @Test
+    void nodesWhoseCatalogLacksTheShiftShowTheSameTimes() {
+        startADayAhead(9);
+        List<SimNode> leaders =
+                IntStream.range(0, SHARDS).mapToObj(this::leaderOf).toList();
+        List<SimNode> ignorant = cluster.nodes.stream()
+                .filter(node -> !leaders.contains(node)
+                        && !cluster.replicasOf(Catalog.SHARD).contains(node))
+                .toList();
+        keepCatalogFrom(ignorant);
+        setAllClocks(0);
+        await(this::isShiftRecorded);
+        save(SHARDS, this::keyIn);
+
+        assertThat(ignorant).isNotEmpty().allSatisfy(late -> {
+            SimHost host = cluster.newHost("application");
+            cluster.nodes.stream().filter(node -> node != late).forEach(node -> network.cut(host.name(), node.name()));
+            assertThat(timesThrough(cluster.client(host))).hasSize(2 * SHARDS).isEqualTo(times());
+            assertThat(late.node().context().catalog().get(Schema.DATES, "")).isNull();
+        });
+        network.intercept(null);
+    }
+
+    private void startADayAhead(int nodes) {
+        start(nodes, SHARDS, 60, 1);
+        setAllClocks(24);
+        pass(3);
+        save(SHARDS, this::keyIn);
+    }
+
+    /** Returns another shard, which gets its ceiling at once. */
+    private int delayOneCeiling(long micros) {
+        int slow = IntStream.range(0, SHARDS)
+                .filter(shard -> leaderOf(shard) != leaderOf(Catalog.SHARD))
+                .findFirst()
+                .orElseThrow();
+        network.intercept((from, to, envelope, wire) -> wire.accept(
+                envelope, envelope.message() instanceof SetCeiling set && set.shard() == slow ? micros : 0));
+        return (slow + 1) % SHARDS;
+    }
+
+    private void setAllClocks(int hours) {
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(hours)));
+    }
+
+    private boolean isShiftRecorded() {
+        return cluster.datings().size() > 1;
+    }
+
+    private List<Instant> times() {
+        return timesThrough(cluster.operator);
+    }
+
+    private List<Instant> timesThrough(BraidClient client) {
+        List<Instant> times = new ArrayList<>();
+        try (Reader reader =
+                world.await(client.openReader(ReadOptions.feed("changes").untilNow()))) {
+            await(() -> {
+                for (var batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    batch.changes().stream().map(Change::time).forEach(times::add);
+                }
+                return reader.isFinished();
+            });
+        }
+        return times;
+    }
+
+    private void assertANewChangeIsDated(int hoursAhead) {
+        save(SHARDS, this::keyIn);
+        Instant now = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000)
+                .plus(Duration.ofHours(hoursAhead));
+        List<Instant> all = times();
+        assertThat(all.subList(all.size() - SHARDS, all.size()))
+                .allSatisfy(time -> assertThat(time).isBetween(now.minusSeconds(1), now.plusSeconds(1)));
+    }
+}
