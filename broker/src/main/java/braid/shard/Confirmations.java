@@ -38,17 +38,17 @@ public final class Confirmations {
                 "A shard was recovered by force during this write, so a part that was saved may be lost.");
     }
 
-    /** Completes once each shard has shown a majority whose leader knows of no more than so many recoveries. */
+    /** Completes once each shard has shown a majority whose leader knows of no recovery but this node's first so many. */
     public CompletableFuture<Void> confirm(BitSet shards, int recoveries) {
-        return Futures.all(shards.stream().mapToObj(this::recoveriesKnownTo).toList())
-                .thenAccept(counts -> {
-                    if (counts.stream().anyMatch(count -> count > recoveries)) {
+        return Futures.all(shards.stream().mapToObj(this::lastRecoveryKnownTo).toList())
+                .thenAccept(checksums -> {
+                    if (checksums.stream().anyMatch(last -> LossJudge.isNews(last, recoveries, context.catalog()))) {
                         throw doubt();
                     }
                 });
     }
 
-    private CompletableFuture<Integer> recoveriesKnownTo(int shard) {
+    private CompletableFuture<Integer> lastRecoveryKnownTo(int shard) {
         CompletableFuture<Integer> answer = next.computeIfAbsent(shard, absent -> new CompletableFuture<>());
         askIfDue(shard);
         return answer;
@@ -69,7 +69,7 @@ public final class Confirmations {
                             asked.remove(shard);
                             askIfDue(shard);
                         }),
-                opened -> answer.complete(opened.recoveries()),
+                opened -> answer.complete(opened.lastRecovery()),
                 answer::completeExceptionally);
     }
 }

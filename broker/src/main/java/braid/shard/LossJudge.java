@@ -96,6 +96,21 @@ public final class LossJudge {
                 .thenApply(parts -> parts.stream().anyMatch(part -> part.number() > lastNumber));
     }
 
+    /** Returns whether the recovery with a checksum is any other than the catalog's first so many. */
+    static boolean isNews(int checksum, int known, Catalog catalog) {
+        int through = catalog.recoveriesThrough(checksum);
+        return through < 0 || through > known;
+    }
+
+    /** Returns how many recoveries there are up to the last that may have lost changes. One of the catalog alone loses none. */
+    public static int recoveriesThroughLastLoss(List<Catalog.Recovery> recoveries, int shards) {
+        int count = recoveries.size();
+        while (count > 0 && IntStream.range(0, shards).noneMatch(recoveries.get(count - 1)::concerns)) {
+            count--;
+        }
+        return count;
+    }
+
     /** Returns 16 bits of the last recovery's checksum, for a client that has no room for more. */
     public static char tagOf(Catalog catalog) {
         return (char) catalog.checksumOfRecovery(catalog.recoveries().size());
@@ -265,9 +280,9 @@ public final class LossJudge {
                 ReadSessionStart.class,
                 (shard, read) -> completedFuture(new SessionOpened(
                         shard.closedStamp(),
-                        catalog.recoveries().size(),
                         shard.tenure().now(),
-                        shard.sessions().forgottenThrough())));
+                        shard.sessions().forgottenThrough(),
+                        catalog.checksumOfRecovery(catalog.recoveries().size()))));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)

@@ -311,12 +311,11 @@ final class Intake {
                     .orElse(-1);
             puts.add(producers.lossOfMarks(uptime(), throughOwn + 1));
         }
-        news.stream()
-                .filter(recovery ->
-                        IntStream.range(0, context.catalog().shards()).anyMatch(recovery::concerns))
-                .mapToInt(all::lastIndexOf)
-                .max()
-                .ifPresent(last -> puts.add(producers.lossOfChanges(uptime(), last + 1)));
+        if (LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
+            puts.add(producers.lossOfChanges(
+                    uptime(),
+                    LossJudge.recoveriesThroughLastLoss(all, context.catalog().shards())));
+        }
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches().stream()
                     .filter(part -> !own && !recovered.test(part.shard()))

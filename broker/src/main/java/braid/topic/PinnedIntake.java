@@ -15,6 +15,7 @@ import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.LeaderTime;
+import braid.shard.LossJudge;
 import braid.shard.MarkedWrites;
 import braid.shard.ProducerMarks;
 import braid.shard.Registers.Put;
@@ -28,7 +29,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,13 +138,10 @@ final class PinnedIntake {
         List<Recovery> recoveries = catalog.recoveries();
         Put head = new Put(
                 HEAD, Put.ANY, Records.encode(Head.class, new Head(uptime, Math.max(dealtWith, recoveries.size()))));
-        int lastLoss = IntStream.range(dealtWith, recoveries.size())
-                .filter(index -> IntStream.range(0, catalog.shards()).anyMatch(recoveries.get(index)::concerns))
-                .max()
-                .orElse(-1);
-        if (lastLoss >= 0) {
+        int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries, catalog.shards());
+        if (throughLoss > dealtWith) {
             // Marks go back only together with their changes, so they still prove that a batch is not saved.
-            whenCommitted(shard.update(List.of(head, known.lossOfChanges(uptime, lastLoss + 1))), List.of(), () -> {});
+            whenCommitted(shard.update(List.of(head, known.lossOfChanges(uptime, throughLoss))), List.of(), () -> {});
             return;
         }
 

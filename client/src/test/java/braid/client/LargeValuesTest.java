@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Dispatcher;
 import braid.link.LinkProtocol.Time;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -41,7 +42,8 @@ class LargeValuesTest {
                 GetRoutes.class,
                 (link, get) -> completedFuture(new Routes(
                         routes, false, new Time(cluster.world.host(node).loop().wallMicros(), 5_000, 1))));
-        dispatcher.serve(OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, 0)));
+        dispatcher.serve(
+                OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, LeaderTime.UNKNOWN, 0, 0)));
         dispatcher.on(Write.class, (link, write) -> received.addAll(write.batches()));
     }
 }

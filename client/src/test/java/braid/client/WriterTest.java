@@ -330,7 +330,7 @@ class WriterTest {
                         new Time(world.host(node).loop().wallMicros(), TICK_MICROS, 1))));
         dispatcher.serve(
                 OpenSession.class,
-                (link, open) -> completedFuture(new SessionOpened(1, 0, LeaderTime.UNKNOWN, forgottenThrough)));
+                (link, open) -> completedFuture(new SessionOpened(1, LeaderTime.UNKNOWN, forgottenThrough, 0)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));
             List<Ack> acks = new ArrayList<>();

@@ -74,16 +74,14 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     }
 
     /**
-     * A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time.
+     * A stamp that the shard has closed, and its leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
+     * @param lastRecovery for other nodes, the checksum of the last restore or forced recovery that the leader knows of, or 0
      */
     @Tag(13)
-    public record SessionOpened(long since, int recoveries, LeaderTime time, long forgottenThrough) implements Message {
-        public SessionOpened(long since, int recoveries) {
-            this(since, recoveries, LeaderTime.UNKNOWN, Stamps.NONE);
-        }
-    }
+    public record SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery)
+            implements Message {}
 
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Refuses the numbered writers that began in a history which the cluster has lost. Owned by the loop. */
+/** Asks the node whether a numbered writer began in a history which the cluster has lost, and remembers the answer. Owned by the loop. */
 final class WriterHistories {
     private static final int MOST_REMEMBERED = 10_000;
 
@@ -37,10 +37,10 @@ final class WriterHistories {
         }
         int feed = table.feed().id();
         CompletableFuture<Integer> count = writer.checksum() == table.checksum()
-                ? isWitnessLost(writer, feed, client).thenApply(lost -> lost ? -1 : table.recoveries())
+                ? completedFuture(table.recoveries())
                 : client.call(new FindRecovery(feed, writer.checksum())).thenApply(found -> found.recoveries());
-        return count.thenApply(known -> {
-            if (known < 0) {
+        return count.thenCombine(isWitnessLost(writer, feed, client), (known, isLost) -> {
+            if (known < 0 || isLost) {
                 throw new BraidException(
                         ErrorCode.WRITER_FORGOTTEN,
                         "This writer began in a history that a restore or a forced recovery has given up, so its writes may be lost.");

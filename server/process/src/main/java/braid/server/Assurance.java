@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  * may meanwhile have given up what the others had saved. Owned by the loop.
  */
 public final class Assurance {
+    private static final int NOTHING_SAVED = Integer.MAX_VALUE;
+
     private final FrontendContext context;
     private final long begunAt;
     private final BitSet shards = new BitSet();
-    private int recoveriesAtFirstSave = Integer.MAX_VALUE;
+    private int recoveriesAtFirstSave = NOTHING_SAVED;
+
+    /** Two histories may have had equally many recoveries. */
+    private long historyAtFirstSave;
 
     public Assurance(FrontendContext context) {
         this.context = context;
@@ -27,7 +32,10 @@ public final class Assurance {
     }
 
     public void onSaved() {
-        recoveriesAtFirstSave = Math.min(recoveriesAtFirstSave, context.recoveries());
+        if (recoveriesAtFirstSave == NOTHING_SAVED) {
+            recoveriesAtFirstSave = context.recoveries();
+            historyAtFirstSave = context.catalogEpoch();
+        }
     }
 
     /** To be called once all parts are saved. Completes if there was a moment at which none of them was lost. */
@@ -39,6 +47,8 @@ public final class Assurance {
 
     /** Returns the refusal to give in place of an acknowledgement, or null. */
     public @Nullable BraidException doubt() {
-        return context.recoveries() > recoveriesAtFirstSave ? Confirmations.doubt() : null;
+        boolean isUnchanged =
+                context.recoveries() == recoveriesAtFirstSave && context.catalogEpoch() == historyAtFirstSave;
+        return isUnchanged || recoveriesAtFirstSave == NOTHING_SAVED ? null : Confirmations.doubt();
     }
 }

@@ -95,6 +95,19 @@ class WritersTest extends Story {
         assertThat(readToEnd(reader(0)).changes).hasSize(2).endsWith(later);
     }
 
+    @Test
+    void aQuietWriterThatWasForgottenGoesOnAfterARestoreThatKeptItsWrites() {
+        start(3, 1, 5, 1);
+        save("key");
+        saveFromNewSessions(10_000);
+        restore(backUp(), Duration.ZERO);
+        pass(300);
+
+        Write later = save("key");
+
+        assertThat(readToEnd(reader(0)).changes).hasSize(2).endsWith(later);
+    }
+
     private void saveFromNewSessions(int count) {
         Table table = cluster.createTable("others", 1, "");
         ByteWriter changes = new ByteWriter();

@@ -1,0 +1,142 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** How often writers that can keep no position are told of a loss, and how they go on. */
+final class ToldWritersTest extends Story {
+    private long producer;
+
+    @Test
+    void afterARestoreAProducerFailsOnlyOnceAndForWhatIsStillSaved() {
+        startProducer();
+        assertThat(produce(0, 0, "unanswered", 1)).isNull();
+        var backup = backUp();
+        assertThat(produce(0, 1, "lost", 2)).isNull();
+        restore(backup, Duration.ZERO);
+
+        assertThat(produce(0, 2, "told", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(1, 0, "unanswered", 1)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(2, 0, "new", 4)).isNull();
+
+        assertThat(values()).containsExactly("unanswered", "new");
+    }
+
+    /** kafkajs does so, and it dates its retries anew. */
+    @Test
+    void aProducerThatKeepsItsEpochGoesOnWithOtherRecordsAndSavesNoneTwice() {
+        startProducer();
+        assertThat(produce(0, 0, "unanswered", 1)).isNull();
+        restore(backUp(), Duration.ZERO);
+
+        assertThat(produce(0, 0, "told", 2)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, 0, "told", 3)).as("if the refusal was lost").isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, 0, "unanswered", 4)).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(produce(0, 0, "new", 5)).isNull();
+        assertThat(produce(0, 1, "unanswered", 6)).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(produce(0, 1, "newer", 7)).isNull();
+
+        assertThat(values()).containsExactly("unanswered", "new", "newer");
+    }
+
+    @Test
+    void anotherShardsRecoveryDoesNotHideARollbackFromAnHttpWriter() {
+        start(6, 2, 20, 1);
+        SimHttp http = new SimHttp(cluster, "http");
+        var snapshot = backUp();
+        String write = newHttpWriter(http);
+        assertThat(SimHttp.errorIn(call(http, write + 1, change()))).isNull();
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(snapshot.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        cluster.replicasOf(1).subList(1, 3).forEach(node -> node.host.crash());
+        pass(4);
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+
+        assertThat(SimHttp.errorIn(call(http, write + 2, change()))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    /** The manual states this limit. */
+    @Test
+    void aRecoveryThatLosesNothingFailsAllButTheLibrarysWriter() {
+        startProducer();
+        SimHttp http = new SimHttp(cluster, "http");
+        String write = newHttpWriter(http);
+        assertThat(SimHttp.errorIn(call(http, write + 1, change()))).isNull();
+        assertThat(produce(0, 0, "kept", 1)).isNull();
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "kept"));
+        pass(1);
+        node(0).host.crash();
+        node(1).host.crash();
+        pass(4);
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+        assertThat(values()).hasSize(3);
+
+        assertThat(SimHttp.errorIn(call(http, write + 2, change()))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, 1, "refused", 2)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        world.await(cluster.operator.writer().put("orders", keyIn(0), "new"));
+
+        assertThat(SimHttp.errorIn(call(http, newHttpWriter(http) + 1, change())))
+                .isNull();
+        assertThat(produce(1, 0, "new", 3)).isNull();
+        assertThat(values()).hasSize(6);
+    }
+
+    /** Returns a request that lacks only its number. */
+    private String newHttpWriter(SimHttp http) {
+        String id = call(http, "POST /v1/tables/orders/writers", "")
+                .required("writer")
+                .asText();
+        return "POST /v1/tables/orders/changes?writer=" + id + "&number=";
+    }
+
+    private String change() {
+        return "{\"key\":\"%s\",\"value\":\"value\"}".formatted(keyIn(0));
+    }
+
+    private void startProducer() {
+        start(3, 2, 20, 1);
+        producer = world.await(cluster.operator.call(new NewProducer())).id();
+    }
+
+    /** Sends one record, as a client that may have batches under way at every node. */
+    private @Nullable ErrorCode produce(int epoch, int sequence, String value, long timestamp) {
+        ByteWriter record = new ByteWriter();
+        ChangeFormat.writeRecord(
+                record, Bytes.utf8(keyIn(1)), 0, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, timestamp);
+        var batch = new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view(), 0, 0, false, true);
+        var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
+                .outcomes()
+                .get(0)
+                .refusal();
+        return refusal == null ? null : refusal.code();
+    }
+
+    private List<String> values() {
+        return read(ReadOptions.feed("orders").untilNow()).stream()
+                .map(Change::valueText)
+                .toList();
+    }
+
+    private JsonNode call(SimHttp http, String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.call(request, body, answer::complete);
+        return world.await(answer);
+    }
+}
