@@ -37,17 +37,23 @@ def start(node):
     sys.exit(f"braid-{node} has stopped")
 
 
+def in_pod(node, *words):
+    subprocess.run([braid, *words, "--server", f"{names[node]}:{port}", "--token-file", "/dev/stdin"],
+                   input=open(base["BRAID_TOKEN_FILE"], "rb").read(), env=base, check=True)
+
+
 os.chdir(folder)
 subprocess.run([braid, "security", "init", "--hosts", ",".join(names)], check=True, stdout=subprocess.DEVNULL)
 try:
     for node in range(3):
         start(node)
-    subprocess.run([braid, "cluster", "init"], env=base, check=True)
+    in_pod(0, "cluster", "init")
     pods["bench"] = subprocess.Popen(
         [braid, "bench", root + "/workloads/neighbours/healthy.json", "--server", base["BRAID_SERVER"], "--groups", "--quiet",
          "--set", "warmup_s=8", "--set", "measure_s=36"], env=base)
     time.sleep(12)
     for node, stop in ((2, "terminate"), (1, "kill"), (0, "terminate")):
+        in_pod(node, "node", "safe-to-stop", str(node), "--wait", "10m")
         getattr(pods[node], stop)()
         pods[node].wait()
         start(node)

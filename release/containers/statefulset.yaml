@@ -32,9 +32,11 @@ metadata:
 spec:
   serviceName: braid
   replicas: 3
-  # After several nodes have stopped, none is ready until the others are back. Updates still go one at a time.
+  # After several nodes have stopped, none is ready until the others are back.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With Parallel, a rolling update may stop a pod while another is down, and ignores the disruption budget.
+  # So Kubernetes replaces no pod by itself: delete each once 'braid node safe-to-stop' allows it.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: braid}
   template:
