@@ -109,9 +109,11 @@ class Cluster:
 
     def restore(self, start=True):
         self.stop()
+        history = os.urandom(8).hex()
         for n in range(self.size):
             self.wipe(n)
             sh('cp', '-a', '--sparse=always', f'backup{n}', self.data(n))
+            sh(BRAID, 'node', 'restore', self.data(n), '--history', history)
         if start:
             self.up()
 

@@ -2,6 +2,7 @@ package braid.catalog;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -49,6 +50,7 @@ public final class CatalogCopy implements Catalog {
     /** Stands for the first of the configured founders, so that a node can call them before it knows who they are. */
     public static final int FIRST_SEED = 1 << 30;
 
+    private final int self;
     private final List<String> seeds;
     private final CopyFile file;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -64,7 +66,8 @@ public final class CatalogCopy implements Catalog {
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
-    private volatile long branch;
+    private volatile Branch branch;
+    private String historyName;
 
     /** Addresses that nodes gave in person, for while the catalog cannot record them. */
     private final Map<Integer, String> heard = new HashMap<>();
@@ -78,12 +81,15 @@ public final class CatalogCopy implements Catalog {
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
+        self = config.id();
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
+        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
         List<Fact> saved = file.load();
-        branch = Edition.of(saved).branch();
+        branch = branchIn(saved);
+        historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
         apply(saved);
-        if (cluster() != 0 && cluster() != file.savedCluster()) {
+        followName(branch);
+        if (cluster() != 0 && (cluster() != file.savedCluster() || !historyName.equals(file.savedName()))) {
             var unused = file.save();
         }
     }
@@ -103,6 +109,25 @@ public final class CatalogCopy implements Catalog {
         return cluster() != 0 ? cluster() : file.savedCluster();
     }
 
+    /** Returns the name of the history that this node's folder is of, which a named restore gives before the catalog has it. */
+    public String historyName() {
+        return historyName;
+    }
+
+    /** Gives an empty folder the name of the first node that it meets. It is saved with the first copy. */
+    public void adoptHistory(String name) {
+        historyName = name;
+    }
+
+    /** Returns whether an operator has named a restore of which the catalog has no record yet. */
+    public boolean hasNamedRestore() {
+        return cluster() != 0 && !historyName.equals(branch.name());
+    }
+
+    public Branch branch() {
+        return branch;
+    }
+
     @Override
     public long cluster() {
         return charter.cluster();
@@ -115,7 +140,7 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public long history() {
-        return charter.epoch() + branch;
+        return charter.epoch() + branch.number();
     }
 
     @Override
@@ -294,7 +319,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     public Edition edition() {
-        return new Edition(charter.epoch(), branch, version);
+        return new Edition(charter.epoch(), branch.number(), version);
     }
 
     /** Returns the size of the keys and values. */
@@ -326,7 +351,8 @@ public final class CatalogCopy implements Catalog {
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
-        Edition offered = delta.stream().anyMatch(CatalogCopy::isCharter) ? Edition.of(delta) : edition();
+        boolean hasCharter = delta.stream().anyMatch(CatalogCopy::isCharter);
+        Edition offered = hasCharter ? Edition.of(delta) : edition();
         Map<Integer, String> stillHeard = new HashMap<>();
         if (!offered.sharesHistoryWith(edition())) { // Such a delta has every fact.
             if (!offered.isAfter(edition())) {
@@ -338,10 +364,11 @@ public final class CatalogCopy implements Catalog {
             }
             clear();
             version = Stamps.NONE;
-            branch = offered.branch();
         }
         List<Fact> news = delta.stream().filter(fact -> fact.stamp() > version).toList();
         if (!news.isEmpty()) {
+            Branch before = branch;
+            branch = hasCharter ? branchIn(delta) : branch;
             long purged = purgedThroughIn(news);
             if (purged > version) {
                 clear();
@@ -350,6 +377,7 @@ public final class CatalogCopy implements Catalog {
                 apply(news);
             }
             heard.putAll(stillHeard);
+            followName(before);
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
@@ -387,6 +415,22 @@ public final class CatalogCopy implements Catalog {
         dates.onCopyChanged(Objects.requireNonNullElse(get(Schema.DATES, ""), Dates.NONE), epoch());
     }
 
+    /** A running cluster's new name comes with the catalog, and goes again if a recovery of the catalog loses it. */
+    private void followName(Branch before) {
+        boolean isUndone = historyName.equals(before.name()) && branch.name().equals(before.formerName());
+        if (cluster() != 0 && (historyName.equals(HistoryName.NONE) || branch.renames(self, historyName) || isUndone)) {
+            historyName = branch.name();
+        }
+    }
+
+    static Branch branchIn(List<Fact> some) {
+        return some.stream()
+                .filter(fact -> isBranch(fact) && !fact.isRemoved())
+                .map(fact -> Records.decode(Branch.class, fact.value()))
+                .findAny()
+                .orElse(Branch.FIRST);
+    }
+
     static Charter charterIn(List<Fact> some, Charter otherwise) {
         return some.stream()
                 .filter(CatalogCopy::isCharter)
@@ -399,7 +443,7 @@ public final class CatalogCopy implements Catalog {
         return fact.key().startsWith(Schema.CHARTER.prefix());
     }
 
-    static boolean isBranch(Fact fact) {
+    private static boolean isBranch(Fact fact) {
         return fact.key().startsWith(Schema.BRANCH.prefix());
     }
 

@@ -44,16 +44,24 @@ final class CopyFile {
     private final Host host;
     private final int node;
     private final Supplier<List<Fact>> facts;
+    private final Supplier<String> historyName;
     private @Nullable CompletableFuture<Void> wanted;
     private volatile long savedCluster;
+    private volatile String savedName;
     private boolean busy;
 
-    CopyFile(Host host, int node, Supplier<List<Fact>> facts) {
+    CopyFile(Host host, int node, Supplier<List<Fact>> facts, Supplier<String> historyName) {
         this.host = host;
         this.node = node;
         this.facts = facts;
-        long[] saved = CLUSTER.read(host.disk());
-        this.savedCluster = saved == null ? 0 : saved[0];
+        this.historyName = historyName;
+        this.savedCluster = clusterOn(host.disk());
+        this.savedName = HistoryName.read(host.disk());
+    }
+
+    static long clusterOn(Disk disk) {
+        long[] saved = CLUSTER.read(disk);
+        return saved == null ? 0 : saved[0];
     }
 
     static boolean wasDeleted(Disk disk) throws IOException {
@@ -63,6 +71,10 @@ final class CopyFile {
     /** Returns the cluster of the last copy that was saved here, or 0. */
     long savedCluster() {
         return savedCluster;
+    }
+
+    String savedName() {
+        return savedName;
     }
 
     /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
@@ -130,9 +142,10 @@ final class CopyFile {
             return;
         }
         Content content = new Content(node, facts.get());
+        String name = historyName.get();
         Futures.whenDone(
                 host.loop(),
-                host.worker("catalog").submit(() -> write(content)),
+                host.worker("catalog").submit(() -> write(content, name)),
                 written -> {
                     host.loop().schedule(PAUSE_MICROS, this::saveWanted);
                     if (written) {
@@ -145,7 +158,11 @@ final class CopyFile {
     }
 
     /** Returns false if there is no room, which leaves the older copy in place. */
-    private boolean write(Content content) throws IOException {
+    private boolean write(Content content, String name) throws IOException {
+        // A crash must leave no copy that passes for another history's, as one does until its restore is recorded.
+        if (!name.equals(CatalogCopy.branchIn(content.facts).name()) && !writeName(name)) {
+            return false;
+        }
         ByteWriter out = new ByteWriter();
         out.writeFixed(MARK, 4);
         out.writeFixed(FORMAT, 2);
@@ -167,6 +184,14 @@ final class CopyFile {
         if (id != savedCluster && CLUSTER.write(disk, true, id)) {
             savedCluster = id;
         }
+        writeName(name);
         return true;
+    }
+
+    private boolean writeName(String name) throws IOException {
+        if (!name.equals(savedName) && HistoryName.write(host.disk(), name)) {
+            savedName = name;
+        }
+        return name.equals(savedName);
     }
 }

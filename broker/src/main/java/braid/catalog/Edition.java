@@ -1,7 +1,6 @@
 package braid.catalog;
 
 import braid.model.Stamps;
-import braid.wire.Records;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,7 +8,7 @@ import java.util.List;
  * How far a copy of the catalog has come. A forced recovery and a restore each begin another history, and versions
  * count only within one. So the epoch decides first, and then the restore.
  *
- * @param branch the {@link Schema.Branch} that the last restore began, or 0
+ * @param branch the {@linkplain Schema.Branch#number number} that the last restore gave the catalog, or 0
  */
 public record Edition(long epoch, long branch, long version) implements Comparable<Edition> {
     /** Of an empty copy. */
@@ -23,13 +22,7 @@ public record Edition(long epoch, long branch, long version) implements Comparab
     public static Edition of(List<Fact> facts) {
         return new Edition(
                 CatalogCopy.charterIn(facts, Schema.Charter.NONE).epoch(),
-                facts.stream()
-                        .filter(CatalogCopy::isBranch)
-                        .filter(fact -> !fact.isRemoved())
-                        .mapToLong(fact -> Records.decode(Schema.BRANCH.type(), fact.value())
-                                .number())
-                        .findAny()
-                        .orElse(0),
+                CatalogCopy.branchIn(facts).number(),
                 facts.stream().mapToLong(Fact::stamp).max().orElse(Stamps.NONE));
     }
 

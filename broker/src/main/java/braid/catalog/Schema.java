@@ -81,11 +81,45 @@ public final class Schema {
     public record Noted(int termId) {}
 
     /**
-     * Names the history that the last restore began. A copy of another may have facts that were lost, and is replaced whole.
+     * The restores that the catalog has been through.
      *
-     * @param number the time in microseconds, so that two restores of one backup differ, and above the one before
+     * @param number rises each time the catalog may have gone back. A copy with a lower one may have facts that were lost,
+     *     and is replaced whole.
+     * @param names those of the cluster's histories, from the first to the present one
+     * @param renamed if the last name was given to a running cluster, the nodes whose folders may take it in place of the one
+     *     before
      */
-    public record Branch(long number) {}
+    public record Branch(long number, List<String> names, List<Integer> renamed) {
+        public static final Branch FIRST = new Branch(0, List.of(HistoryName.FIRST), List.of());
+
+        /** Up to 0.5.0 a restore had no name, and its number was its time. */
+        public Branch {
+            names = names.isEmpty() ? List.of(HistoryName.FIRST, "restore-" + number) : names;
+        }
+
+        public String name() {
+            return names.get(names.size() - 1);
+        }
+
+        /** Returns the name that the renamed nodes may still have, or {@link HistoryName#NONE} if there are none. */
+        public String formerName() {
+            return renamed.isEmpty() ? HistoryName.NONE : names.get(names.size() - 2);
+        }
+
+        /** Returns whether a node's folder is of the present history, though it has an earlier one's name. */
+        public boolean renames(int node, String nameOfFolder) {
+            return renamed.contains(node) && formerName().equals(nameOfFolder);
+        }
+
+        public Branch next() {
+            return new Branch(number + 1, names, renamed);
+        }
+
+        public Branch named(String name, List<Integer> running) {
+            return new Branch(
+                    number, Stream.concat(names.stream(), Stream.of(name)).toList(), running);
+        }
+    }
 
     /** No consumer is still to return whose group was lost in this recovery or an earlier one. */
     public record GroupsAccepted(Catalog.Recovery through) {}

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.catalog.HistoryName;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.NumbersFile;
@@ -39,7 +40,7 @@ public final class Anchor {
     /** The record again, as the name of an empty file. A full disk has room for that, and a bad sector spares it. */
     private static final Pattern SPARE_RECORD = Pattern.compile(FILE + "\\.(-?\\d+)".repeat(RECORD.count()));
 
-    /** The file by which an operator says that the disk has gone back in a way that leaves no trace. */
+    /** Makes the next start count as one from a copy, since a disk can go back in a way that leaves no trace. */
     private static final String RESTORED = "restored";
 
     private static final long RENEWAL_MICROS = 10_000_000;
@@ -60,9 +61,22 @@ public final class Anchor {
     }
 
     /** Has the next look at a folder take it for a restored one. Blocks. */
-    static void markRestored(Disk disk) throws IOException {
+    public static void markRestored(Disk disk) throws IOException {
         disk.create(RESTORED).close();
         disk.syncFolder();
+    }
+
+    /** Takes an operator's word that a folder has gone back to a backup, from which a new history begins. Blocks. */
+    public static void nameRestore(Disk disk, String history) throws IOException {
+        HistoryName.requireNew(disk, history);
+        try {
+            markRestored(disk);
+        } catch (Disk.FullException full) {
+            throw noRoom();
+        }
+        if (!HistoryName.write(disk, history)) {
+            throw noRoom();
+        }
     }
 
     /**
@@ -77,8 +91,12 @@ public final class Anchor {
         }
         long[] record = readRecord(disk);
         if (!replace(disk, record == null ? 1 : record[0] + 1, true)) {
-            throw new BraidException(ErrorCode.DISK_FULL, "The folder's disk is full. Free some room.");
+            throw noRoom();
         }
+    }
+
+    private static BraidException noRoom() {
+        return new BraidException(ErrorCode.DISK_FULL, "The folder's disk is full. Free some room.");
     }
 
     /** Tells replicas that have just been opened what was found. The signs of a copy stay until they have saved that. */

@@ -40,7 +40,7 @@ final class SoleCopies {
                     ("The journal is damaged or missing, and this node has the only copy of %s: starting would lose"
                                     + " acknowledged writes. Nothing was changed. Restore a backup of the data folder."
                                     + " Or, to give up all that follows the damage, create an empty file named %s in"
-                                    + " the data folder, and start the node.")
+                                    + " the data folder, start the node, and run 'braid cluster recover --restored --force'.")
                             .formatted(sole.isEmpty() ? "some shards" : Words.shards(sole), CONSENT));
         }
     }

@@ -33,6 +33,6 @@ class CopyFileSyncTest {
     }
 
     private CopyFile fileOf(List<Fact> facts) {
-        return new CopyFile(host, 0, () -> facts);
+        return new CopyFile(host, 0, () -> facts, () -> HistoryName.FIRST);
     }
 }

@@ -61,6 +61,19 @@ final class Assessment {
         return new Assessment(catalog, census).assess(asked, unformed);
     }
 
+    static String whyHeld(CatalogCopy catalog) {
+        if (catalog.hasNamedRestore()) {
+            return "held until the restore is recorded, which takes a leader in every shard.";
+        }
+        return "held "
+                + (catalog.epoch() == 0
+                        ? ""
+                        : "until a recovered catalog has its lost records back, or if this lasts, ")
+                + "after a start from copied folders that were given no name. Stop all nodes, put the backup in place"
+                + " again, and run 'braid node restore' on each. Or, if no node has run on a newer folder since, run"
+                + " 'braid cluster recover --restored --force'.";
+    }
+
     /** Returns, by shard, the streams that cannot advance without it. */
     static Map<Integer, List<Stalled>> streamsByShard(List<Feed> feeds) {
         Map<Integer, List<Stalled>> byShard = new HashMap<>();
@@ -234,8 +247,7 @@ final class Assessment {
                                     : "")
                             + "If their data is gone for good, see 'braid cluster recover'.";
         } else if (census.isHeld(holding.shard())) {
-            return "held until the restore is recorded, which takes a leader in every shard, or until a recovered catalog has"
-                    + " its lost records back.";
+            return whyHeld(catalog);
         } else if (holding.isMoving()) {
             return "being copied to "
                     + nodes(holding.target().stream()

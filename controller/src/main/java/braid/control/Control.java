@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's services on one node. Every node runs all of them; some act only while it leads the catalog. */
 public final class Control {
+    /** What a problem of the {@link #status} has between the names of held shards and the reason. */
+    public static final String HELD = ": held";
+
     private final Editor editor;
     private final Health health;
     private final Founders founders;
@@ -27,10 +30,10 @@ public final class Control {
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
         health = new Health(context, catalog, surveyor, founding);
-        LostReplicas lost = new LostReplicas(context.self(), shards, catalog);
-        Joiner joiner = new Joiner(context, catalog, spreader, founders, lost);
+        Joiner joiner = new Joiner(context, catalog, spreader, founders);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
+        new HistoryCheck(context.self(), catalog, context.peers().links(), founders::onOtherHistory).start();
         spreader.start();
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
@@ -40,14 +43,14 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader, lost);
+        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
         disposer.start(editor);
         new ShardFinder(context, shards, catalog, surveyor, disposer).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
-        new Restores(context, shards, catalog, editor).start();
+        new Restores(context, shards, catalog, editor, surveyor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();

@@ -156,13 +156,6 @@ public final class Editor {
         return inTurn(CompletableFuture::completedFuture);
     }
 
-    /** Makes a change the first after a restore, so that every copy gives up what the catalog has lost. */
-    void branchOff(Draft draft) {
-        draft.noteLoss();
-        long number = Math.max(context.loop().wallMicros(), catalog.edition().branch() + 1);
-        draft.put(Schema.BRANCH, "", new Schema.Branch(number));
-    }
-
     /** Adds to each change with which the catalog goes on after a restore, or a recovery that may have lost some. */
     public void onLoss(Consumer<Draft> job) {
         lossJobs.add(job);
@@ -254,7 +247,8 @@ public final class Editor {
     private Shard noteRestore(Draft draft, Shard shard) {
         Schema.Noted due = unnotedRestoreOf(shard);
         if (due != null) {
-            branchOff(draft);
+            draft.noteLoss();
+            draft.put(Schema.BRANCH, "", catalog.branch().next());
             draft.put(Schema.NOTED, "", due);
             draft.put(Schema.DOUBT, "", new Schema.Doubt(catalog.recoveries().size()));
         }

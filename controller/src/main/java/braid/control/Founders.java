@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Settles which cluster this node is of, with the founders that its file lists.
  *
  * <p>A founder with an empty disk joins the cluster of any node that calls it. A node that has a catalog stops if most
- * founders are of another cluster.
+ * founders are of another cluster or history.
  */
 final class Founders {
     /** A node that misses this one dials it within this time, even if an attempt from before the start must fail first. */
@@ -42,7 +42,9 @@ final class Founders {
     private boolean listened;
     private boolean folderInDoubt;
     private boolean mayBeLeftOut;
+    private boolean askingAgain;
     private long cluster;
+    private @Nullable String otherHistory;
 
     Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, Greeter greeter) {
         this.context = context;
@@ -67,7 +69,7 @@ final class Founders {
         catalog.onChange(this::reviewLinksIfClusterIsNew);
         context.loop().schedule(LISTENING_MICROS, () -> listened = true);
         if (catalog.clusterOfFolder() != 0) {
-            context.loop().execute(this::greetAll);
+            context.loop().execute(this::greetWhileInDoubt);
         }
     }
 
@@ -115,12 +117,30 @@ final class Founders {
                 });
     }
 
+    /** Asks the founders anew which history is the cluster's, since this node may have run on through a restore. */
+    void onOtherHistory(String name) {
+        otherHistory = name;
+        if (!askingAgain) {
+            askingAgain = true;
+            // Other calls keep failing too, and each failure keeps a founder from being dialled for a moment.
+            context.loop().schedule(RETRY_MICROS + context.loop().random().nextLong(RETRY_MICROS), () -> {
+                askingAgain = false;
+                foreign.clear();
+                greetAll();
+            });
+        }
+    }
+
     private void greetAll() {
         var unused = Futures.all(
                         IntStream.range(0, count()).mapToObj(this::greet).toList())
                 .thenRun(() -> mayBeLeftOut = false);
+    }
+
+    private void greetWhileInDoubt() {
+        greetAll();
         if (folderInDoubt) {
-            context.loop().schedule(RETRY_MICROS, this::greetAll);
+            context.loop().schedule(RETRY_MICROS, this::greetWhileInDoubt);
         }
     }
 
@@ -174,12 +194,19 @@ final class Founders {
     private void onForeign(int founder) {
         foreign.add(founder);
         if (isMost(foreign.size())) {
-            context.loop()
-                    .fail(new BraidException(
-                            ErrorCode.WRONG_CLUSTER,
-                            "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
-                                    .formatted(catalog.clusterOfFolder(), addresses)));
+            context.loop().fail(new BraidException(ErrorCode.WRONG_CLUSTER, foreignFolder()));
         }
+    }
+
+    private String foreignFolder() {
+        if (otherHistory == null) {
+            return "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
+                    .formatted(catalog.clusterOfFolder(), addresses);
+        }
+        return ("This data folder is of history '%s', and the founders %s are of '%s': only one side was restored under its"
+                        + " name. The folder is kept. To join the founders, start on an empty one. To finish a restore, put"
+                        + " the backup in place on every node, and give all the same name with 'braid node restore'.")
+                .formatted(catalog.historyName(), addresses, otherHistory);
     }
 
     boolean isFounder() {

@@ -32,7 +32,6 @@ final class Joiner {
     private final Spreader spreader;
     private final Card card;
     private final Founders founders;
-    private final LostReplicas lost;
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
@@ -40,13 +39,12 @@ final class Joiner {
     private long joinedHistory;
     private boolean trying;
 
-    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders, LostReplicas lost) {
+    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders) {
         this.context = context;
         this.catalog = catalog;
         this.spreader = spreader;
         this.card = Card.of(context.config());
         this.founders = founders;
-        this.lost = lost;
     }
 
     void start(Runnable whenJoined) {
@@ -134,11 +132,9 @@ final class Joiner {
         if (catalog.cluster() == 0) {
             return CompletableFuture.failedFuture(Editor.noLeader(catalog));
         }
-        Supplier<CompletableFuture<Void>> apply = () -> {
-            lost.requireNone();
-            return context.leaders().callOnce(new Join(card, catalog.edition())).thenAccept(spreader::absorb);
-        };
-        return isRecorded() || !lost.list().isEmpty()
+        Supplier<CompletableFuture<Void>> apply = () ->
+                context.leaders().callOnce(new Join(card, catalog.edition())).thenAccept(spreader::absorb);
+        return isRecorded()
                 ? catalog.refresh().thenCompose(fresh -> isRecorded() ? completedFuture(null) : apply.get())
                 : apply.get();
     }

@@ -36,7 +36,7 @@ final class Refresher {
 
     void start() {
         context.dispatcher().serve(Refresh.class, (link, request) -> {
-            if (spreader.isOvertakenBy(link, request.edition()) && !spreader.seemsLost(request.edition())) {
+            if (spreader.isOvertakenBy(link, request.edition())) {
                 throw Editor.noLeader(catalog);
             }
             if (request.ofLeader()) {

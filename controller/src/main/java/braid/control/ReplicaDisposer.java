@@ -55,7 +55,6 @@ final class ReplicaDisposer {
     private final LogComparer comparer;
     private final Consent consent;
     private final ConsentWaits waits;
-    private final LostReplicas lost;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
@@ -69,20 +68,13 @@ final class ReplicaDisposer {
     private boolean rejoining;
 
     /** Blocks. */
-    ReplicaDisposer(
-            NodeContext context,
-            Shards shards,
-            CatalogCopy catalog,
-            Surveyor surveyor,
-            Spreader spreader,
-            LostReplicas lost) {
+    ReplicaDisposer(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
         this.context = context;
         this.shards = shards;
         this.replicas = shards.replicas();
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
-        this.lost = lost;
         this.comparer = new LogComparer(shards, context.peers());
         this.consent = new Consent(context.host());
         this.waits = new ConsentWaits(context.self(), context.loop(), context.leaders(), catalog);
@@ -108,13 +100,11 @@ final class ReplicaDisposer {
     }
 
     private void setAside() {
-        List<Integer> lostByRestore = lost.list();
         for (ReplicaStatus replica : replicas.statuses()) {
             int shard = replica.shard();
             replicas.setAside(
                     shard,
                     isLeftOut(replica)
-                            || lostByRestore.contains(shard)
                             || isOverruled(replica)
                             || isBeingGivenUp(catalog, context.self(), replica)
                             || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
@@ -330,7 +320,6 @@ final class ReplicaDisposer {
         Holding holding = catalog.holding(replica.shard());
         boolean stillNeeded = replica.inTouch() && replica.members().isVoter(context.self());
         return holding != null
-                && lost.list().isEmpty()
                 && !isBeingTakenOver(replica.shard())
                 && (isLeftOut(replica) || !(stillNeeded || holding.nodes().contains(context.self())));
     }

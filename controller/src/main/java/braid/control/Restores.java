@@ -27,14 +27,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Records a restore, which is how the clients that carry no epoch learn of it. A shard that has started from copies is
- * {@linkplain Shard#isHeld held} until then, and its leader asks for the record. An operator asks for it after a restore
- * that left no trace. One record covers all shards, so it takes an answer from each. An operator also says here when the
+ * {@linkplain Shard#isHeld held} until then. The record takes an operator's word: a name that was given to the folders
+ * beforehand, or a request afterwards. One record covers all shards, so it takes an answer from each. An operator also says here when the
  * groups that a restore or a recovery has lost are all back.
  */
 final class Restores {
@@ -46,13 +47,16 @@ final class Restores {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Editor editor;
+    private final Surveyor surveyor;
+    private boolean warned;
     private @Nullable CompletableFuture<Done> recording;
 
-    Restores(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor) {
+    Restores(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
+        this.surveyor = surveyor;
     }
 
     void start() {
@@ -84,8 +88,9 @@ final class Restores {
 
     private void look() {
         Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
-        if (shards.all().stream()
-                .anyMatch(shard -> shard.isHeld() && shard.replica().isLeader())) {
+        if ((catalog.hasNamedRestore() && editor.isLeading())
+                || shards.all().stream()
+                        .anyMatch(shard -> shard.isHeld() && shard.replica().isLeader())) {
             Futures.whenDone(
                     context.loop(),
                     context.leaders().callOnce(new RestoreNoticed()),
@@ -107,25 +112,47 @@ final class Restores {
     }
 
     private CompletableFuture<Done> recordNoticed() {
+        if (!catalog.hasNamedRestore()) {
+            if (!warned) {
+                LOG.warn("Some shards are {}", Assessment.whyHeld(catalog));
+                warned = true;
+            }
+            return Futures.refused(ErrorCode.UNAVAILABLE, "No restore was named.");
+        }
         if (recording == null || recording.isDone()) {
-            recording = askAll().thenCompose(starts -> editor.edit(draft -> record(draft, starts, false, 0)));
+            recording = askAll().thenCompose(starts -> editor.edit(draft -> record(draft, starts, List.of(), 0)));
         }
         return recording.copy();
     }
 
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
-        CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> editor.decide(draft -> {
+        CompletableFuture<Restored> recorded = nodesInUse().thenCompose(running -> announce(request, running));
+        return request.preview()
+                ? recorded
+                : recorded.thenCompose(restored -> awaitNotes().thenApply(noted -> restored));
+    }
+
+    /** Any other node may return on a folder that did not go back with the rest. */
+    private CompletableFuture<List<Integer>> nodesInUse() {
+        return surveyor.surveyAll()
+                .thenApply(census -> Stream.concat(
+                                census.reports().stream().map(ControlProtocol.Report::node),
+                                catalog.holdings().stream().flatMap(holding -> holding.replicas().stream()))
+                        .distinct()
+                        .sorted()
+                        .toList());
+    }
+
+    private CompletableFuture<Restored> announce(RecordRestore request, List<Integer> running) {
+        return askAll().thenCompose(starts -> editor.decide(draft -> {
             if (!request.preview() && !isRecorded(request.ticket())) {
-                record(draft, starts, true, request.ticket());
+                record(draft, starts, running, request.ticket());
             }
             long kept =
                     starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow();
             return new Restored(kept, catalog.dates().millisOf(kept));
         }));
-        return request.preview()
-                ? recorded
-                : recorded.thenCompose(restored -> awaitNotes().thenApply(noted -> restored));
     }
 
     /** Until a shard has its note, nothing but the catalog knows of the restore. */
@@ -150,8 +177,16 @@ final class Restores {
                 .toList());
     }
 
-    /** Spares the shards whose last start has its record, since a second would void the offsets given out after it. */
-    private void record(Draft draft, List<LastStart> starts, boolean announced, long ticket) {
+    /**
+     * Spares the shards whose last start has its record, since a second would void the offsets given out after it.
+     *
+     * @param running the cluster's nodes if an operator announces the restore afterwards, and otherwise none
+     */
+    private void record(Draft draft, List<LastStart> starts, List<Integer> running, long ticket) {
+        boolean announced = !running.isEmpty();
+        if (!announced && !catalog.hasNamedRestore()) {
+            return;
+        }
         if (!starts.stream().allMatch(start -> start.note().isKnownTo(catalog))) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
@@ -169,13 +204,21 @@ final class Restores {
                 termId = restore.id();
             } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
                 stamp = start.shared();
-                editor.branchOff(draft);
+                draft.noteLoss();
             }
             kept.add(stamp);
             noticedIn.add(termId);
             recordedAt.add(stamp == Recovery.SPARED ? Stamps.NONE : start.closed());
         }
-        if (kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED)) {
+        boolean wentBack = kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED);
+        Schema.Branch branch = announced ? catalog.branch().next() : catalog.branch();
+        if (catalog.hasNamedRestore()) {
+            draft.put(Schema.BRANCH, "", branch.named(catalog.historyName(), List.of()));
+        } else if (wentBack) {
+            String name = "restore-%016x".formatted(context.loop().random().nextLong());
+            draft.put(Schema.BRANCH, "", branch.named(name, running));
+        }
+        if (wentBack) {
             long shift = Recovery.newShift(catalog, context.loop());
             Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift)
                     .at(context.loop().wallMicros() / 1000);

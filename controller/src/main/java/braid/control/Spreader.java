@@ -14,7 +14,6 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
-import braid.raft.Eras;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -89,25 +88,7 @@ final class Spreader {
                     "This node's copy of the catalog is of a history that a restore has given up. Delete the file named"
                             + " catalog in its data folder, and start it again.");
         }
-        if (seemsLost(edition)) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "This node has a recovered catalog, and the cluster has since been restored from a backup that lacks it."
-                            + " To give up this node's history, start it with an empty data folder.");
-        }
         return new Delta(catalog.cluster(), catalog.factsAfter(edition), true);
-    }
-
-    /**
-     * Returns whether an edition ranks above this copy's, though this copy's restore may have given it up. It is then believed
-     * only from a node that follows a leader. Nothing but clocks orders a restore and what its backup lacks.
-     */
-    boolean seemsLost(Edition other) {
-        Edition own = catalog.edition();
-        return other.isOfLaterRestoreThan(own)
-                || (other.epoch() > own.epoch()
-                        && other.branch() < own.branch()
-                        && (!Eras.isDated(other.epoch()) || Eras.begunByMillis(other.epoch()) <= own.branch() / 1000));
     }
 
     /** Returns whether this node hears of changes as they happen. */
@@ -123,16 +104,12 @@ final class Spreader {
 
     /** Takes what another node has of the catalog and this one lacks. That node does the same, if it needs to. */
     CompletableFuture<Delta> fetchFrom(int node) {
-        return fetch(node, new Poll(catalog.edition(), false, false)).thenApply(delta -> {
-            catalog.absorb(delta.facts()); // A recovery has no leader to vouch for a later restore.
-            return delta;
-        });
+        return fetch(node, new Poll(catalog.edition(), false, false));
     }
 
     /** Does the same for a caller that will try again. */
     void compareWith(int node) {
-        Futures.whenDone(
-                context.loop(), fetch(node, new Poll(catalog.edition(), false, false)), delta -> {}, unanswered -> {});
+        Futures.whenDone(context.loop(), fetchFrom(node), delta -> {}, unanswered -> {});
     }
 
     /**
@@ -158,9 +135,7 @@ final class Spreader {
         if (catalog.cluster() != 0 && delta.cluster() != 0 && delta.cluster() != catalog.cluster()) {
             throw new BraidException(ErrorCode.WRONG_CLUSTER, "The other node belongs to another cluster.");
         }
-        if (delta.current() || !catalog.hasBeenCurrent() || !seemsLost(Edition.of(delta.facts()))) {
-            catalog.absorb(delta.facts());
-        }
+        catalog.absorb(delta.facts());
     }
 
     <Q extends Request<Delta>> CompletableFuture<Delta> fetch(int node, Q request) {

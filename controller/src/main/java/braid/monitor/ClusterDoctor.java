@@ -12,6 +12,7 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Slow;
 import braid.control.ConsentWaits;
+import braid.control.Control;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
@@ -24,6 +25,7 @@ import braid.protocol.MonitorProtocol.Severity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -242,7 +244,20 @@ final class ClusterDoctor {
                         "Change the cluster with 'braid cluster set', or correct the file before the next restart."));
     }
 
+    private void examineHeld(String problem) {
+        int reason = problem.indexOf(Control.HELD);
+        if (reason > 0) {
+            add(
+                    CRITICAL,
+                    Ailment.HELD,
+                    problem.substring(0, reason).toLowerCase(Locale.ROOT),
+                    "Held, and closed to clients.",
+                    "They are held" + problem.substring(reason + Control.HELD.length()));
+        }
+    }
+
     private void examineShards() {
+        status.problems().forEach(this::examineHeld);
         byBlockers(false).forEach(this::examineLeaderless);
         byBlockers(true).forEach((blockers, shards) -> {
             List<Integer> returning = blockers.stream()

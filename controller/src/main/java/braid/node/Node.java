@@ -68,7 +68,9 @@ public final class Node {
                         config.id(),
                         shards().replicas().incarnation(),
                         Forks.of(catalog),
-                        Forks.standingOf(catalog)));
+                        Forks.standingOf(catalog),
+                        catalog.historyName(),
+                        catalog.branch().formerName()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =

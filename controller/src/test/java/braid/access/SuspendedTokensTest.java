@@ -18,6 +18,7 @@ import braid.node.Node;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.shard.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -236,6 +237,9 @@ final class SuspendedTokensTest {
     private void restore(List<SimDisk.Image> backup) throws IOException {
         kill(0, 1, 2);
         IntStream.range(0, 3).forEach(node -> host(node).disk().copyIn(backup.get(node)));
+        for (int node = 0; node < 3; node++) {
+            Anchor.nameRestore(host(node).disk(), "at-" + world.nowMicros());
+        }
         start(0, 1, 2);
     }
 

@@ -6,7 +6,6 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
 import braid.model.ErrorCode;
-import braid.model.Words;
 import braid.testing.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,16 +36,14 @@ class AddedNodeTest {
     void thoseWithLostReplicasStopAtEveryStart(int count) {
         int[] added = IntStream.range(3, 3 + count).toArray();
         add(added);
-        List<Integer> held = shardsOn(3);
         cluster.kill(added);
         restore();
 
         for (int round = 0; round < 3; round++) {
             start(added);
             assertThat(cluster.refusals).hasSize(count);
-            assertThat(cluster.refusals.values()).allMatch(refusal -> refusal.code() == ErrorCode.CONFLICT);
-            assertThat(cluster.refusals.get("db3"))
-                    .hasMessageContainingAll("before this node joined", Words.shards(held));
+            assertThat(cluster.refusals.values()).allMatch(refusal -> refusal.code() == ErrorCode.WRONG_CLUSTER);
+            assertThat(cluster.refusals.get("db3")).hasMessageContainingAll("history 'first'", "'second'");
             cluster.refusals.clear();
             cluster.kill(added);
         }
@@ -63,13 +60,13 @@ class AddedNodeTest {
         cluster.host(3).resume();
         cluster.runFor(15_000);
 
-        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("before this node joined");
+        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("history 'first'");
         assertSound(3);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDrainedOneJoinsAgain(boolean paused) {
+    void aDrainedOneStopsTooAndJoinsOnAnEmptyFolder(boolean paused) {
         add(3);
         cluster.await(admin.drain(3));
         cluster.runFor(30_000);
@@ -82,6 +79,11 @@ class AddedNodeTest {
             restore();
             start(3);
         }
+        cluster.runFor(15_000);
+        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("history 'first'");
+
+        cluster.wipe(3);
+        start(3);
 
         assertSound(4);
     }
@@ -135,6 +137,7 @@ class AddedNodeTest {
     private void restore() {
         cluster.kill(0, 1, 2);
         IntStream.range(0, 3).forEach(node -> cluster.host(node).disk().copyIn(backup.get(node)));
+        cluster.nameRestore("second", 0, 1, 2);
         start(0, 1, 2);
         var writer = cluster.connect(0, 1, 2).writer();
         for (int i = 0; i < 50; i++) {

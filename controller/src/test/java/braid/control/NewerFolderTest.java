@@ -9,7 +9,6 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Feed;
 import braid.testing.SimDisk;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +37,7 @@ class NewerFolderTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, -1})
-    void itGivesUpWhatTheCatalogHasLost(int clockHours) {
+    void itStopsAndTheClusterKeepsItsCatalog(int clockHours) {
         changeCatalog();
         restore(clockHours);
         start(0, 1, 2);
@@ -48,15 +47,14 @@ class NewerFolderTest {
     }
 
     @Test
-    void itDoesSoAfterARollbackThatAnOperatorAnnounces() {
+    void itGivesUpItsCatalogIfItRunsWhenAnOperatorAnnouncesARollback() {
         changeCatalog();
-        cluster.kill(0, 1, 2, 3);
-        IntStream.range(0, 3).forEach(node -> cluster.host(node).disk().restore(backup.get(node)));
+        rollBack();
         start(0, 1, 2);
         start(3);
         cluster.await(admin.recordRestore());
 
-        assertRestored();
+        assertBackupsCatalog();
     }
 
     @Test
@@ -65,37 +63,62 @@ class NewerFolderTest {
         cluster.host(3).pause();
         cluster.kill(0, 1, 2);
         IntStream.range(0, 3).forEach(node -> cluster.host(node).disk().copyIn(backup.get(node)));
+        cluster.nameRestore("second", 0, 1, 2);
         start(0, 1, 2);
         cluster.host(3).resume();
+        cluster.runFor(10_000);
+
+        assertRestored();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, -1})
+    void itDoesSoIfItIsOfAnEarlierRestoreOfTheSameBackup(int clockHours) {
+        restoreTwice(clockHours);
 
         assertRestored();
     }
 
     @Test
-    void itGivesUpAnEarlierRestoreOfTheSameBackup() {
-        restoreTwice(0);
-
-        assertRestored();
-    }
-
-    @Test
-    void itStopsIfTheClocksPutItsRestoreLast() throws IOException {
-        restoreTwice(-1);
-
-        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("a history that a restore has given up");
-        cluster.kill(3);
-        cluster.host(3).disk().delete("catalog");
-        start(3);
-        assertRestored();
-    }
-
-    @Test
-    void allHaveOneCatalogIfItStartsWithTheOthers() {
+    void itDoesSoIfItStartsWithTheOthers() {
         changeCatalog();
         restore(0);
+
         start(3, 0, 1, 2);
 
-        assertOneCatalog();
+        assertRestored();
+    }
+
+    @Test
+    void itDoesSoAfterARollbackThatAnOperatorHasAnnounced() {
+        changeCatalog();
+        rollBack();
+        start(0, 1, 2);
+        cluster.await(admin.recordRestore());
+
+        start(3);
+
+        assertRestored();
+    }
+
+    @Test
+    void noPowerCutDuringAnAnnouncementPartsTheNodesThatRan() {
+        for (int millis = 0; millis < 300; millis += 1 + millis / 4) {
+            rollBack();
+            start(0, 1, 2);
+            var announced = admin.recordRestore();
+            cluster.runFor(millis);
+            IntStream.range(0, 3).forEach(node -> cluster.host(node).crash());
+            start(0, 1, 2);
+            cluster.await(announced);
+            cluster.runFor(1_000);
+
+            assertThat(cluster.refusals).isEmpty();
+            assertThat(cluster.copy(0).historyName())
+                    .startsWith("restore-")
+                    .isEqualTo(cluster.copy(1).historyName())
+                    .isEqualTo(cluster.copy(2).historyName());
+        }
     }
 
     @Test
@@ -112,7 +135,7 @@ class NewerFolderTest {
         List<String> keys = cluster.write("after", "a", 10);
         start(3);
 
-        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("restored from a backup that lacks it");
+        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("history 'first'");
         assertThat(cluster.readAll("after")).containsExactlyInAnyOrderElementsOf(keys);
         cluster.wipe(3);
         start(3);
@@ -142,12 +165,19 @@ class NewerFolderTest {
     private void restore(int clockHours) {
         cluster.kill(0, 1, 2, 3);
         IntStream.range(0, 3).forEach(node -> cluster.host(node).disk().copyIn(backup.get(node)));
+        cluster.nameRestore("at-" + cluster.world.nowMicros(), 0, 1, 2);
         IntStream.range(0, 4).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(clockHours)));
+    }
+
+    private void rollBack() {
+        cluster.kill(0, 1, 2, 3);
+        IntStream.range(0, 3).forEach(node -> cluster.host(node).disk().restore(backup.get(node)));
     }
 
     private void restoreTwice(int clockHours) {
         restore(0);
         start(0, 1, 2);
+        cluster.wipe(3);
         start(3);
         changeCatalog();
         restore(clockHours);
@@ -161,6 +191,14 @@ class NewerFolderTest {
     }
 
     private void assertRestored() {
+        assertThat(cluster.refusals.remove("db3")).hasMessageContaining("braid node restore");
+        assertThat(cluster.copy(3).feeds()).extracting(Feed::name).containsExactly("lost", "orders");
+        cluster.wipe(3);
+        start(3);
+        assertBackupsCatalog();
+    }
+
+    private void assertBackupsCatalog() {
         assertOneCatalog();
         assertThat(cluster.copy(3).feeds()).extracting(Feed::name).containsExactly("kept", "orders");
     }

@@ -200,6 +200,7 @@ class OldRecoveriesTest {
             cluster.kill(node);
             cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
+            cluster.nameRestore("back", node);
             cluster.start(node);
         }
         emptied.forEach(cluster::start);

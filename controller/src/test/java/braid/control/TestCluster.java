@@ -18,6 +18,7 @@ import braid.model.BraidException;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.FoundingProtocol.Founded;
+import braid.shard.Anchor;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -144,6 +145,17 @@ final class TestCluster {
     void wipe(int node) {
         kill(node);
         host(node).disk().wipe();
+    }
+
+    /** Does what {@code braid node restore} does, to the folders of nodes that are not running. */
+    void nameRestore(String history, int... which) {
+        try {
+            for (int node : which) {
+                Anchor.nameRestore(host(node).disk(), history);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Puts a copy of the catalog on the disk of a node that is not running. */

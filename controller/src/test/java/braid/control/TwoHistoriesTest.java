@@ -54,6 +54,7 @@ class TwoHistoriesTest {
         for (int node : List.of(0, 1, 3)) {
             cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
+            cluster.nameRestore("back", node);
         }
         start(0, 1, 3, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
@@ -120,6 +121,7 @@ class TwoHistoriesTest {
             cluster.wipe(node + 3);
             cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
+            cluster.nameRestore("back", node);
         }
         start(0, 1, 2, 3, 4, 5);
         cluster.awaitStatus(ClusterStatus::healthy);
@@ -181,6 +183,7 @@ class TwoHistoriesTest {
         for (int node : List.of(0, 2)) {
             cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
+            cluster.nameRestore("back", node);
         }
         start(0, 2, 1);
         cluster.awaitStatus(ClusterStatus::healthy);

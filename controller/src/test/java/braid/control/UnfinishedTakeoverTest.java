@@ -27,6 +27,7 @@ class UnfinishedTakeoverTest {
                 .mapToObj(i -> "key" + i)
                 .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == shard)
                 .toList();
+        cluster.readAll("orders"); // This commits a stamp, which followers save with the next entry.
         cluster.await(put(0));
         cluster.runFor(1_000);
         cluster.kill(5);

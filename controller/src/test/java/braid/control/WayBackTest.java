@@ -180,6 +180,7 @@ class WayBackTest {
         for (int node : new int[] {0, 1}) {
             cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
+            cluster.nameRestore("back", node);
         }
         restart(0, 1);
         restart(2);

@@ -54,6 +54,7 @@ public final class Link {
     private boolean doomed;
     private boolean turnedAway;
     private long toldCluster;
+    private String toldHistory = "";
     private long lastCall;
     private long sent;
     private int requestsOpen;
@@ -243,7 +244,9 @@ public final class Link {
                 links.onGreeted(this, greeted(remote));
                 Hello own = links.hello();
                 boolean betweenNodes = node() != LinkProtocol.CLIENT && own.node() != LinkProtocol.CLIENT;
-                if (closed == null && betweenNodes && toldCluster != own.cluster()) {
+                if (closed == null
+                        && betweenNodes
+                        && (toldCluster != own.cluster() || !toldHistory.equals(own.history()))) {
                     sendHello();
                 }
             }
@@ -276,6 +279,7 @@ public final class Link {
     private void sendHello() {
         Hello own = links.hello();
         toldCluster = own.cluster();
+        toldHistory = own.history();
         requireNonNull(connection).send(new Envelope(0, own.addressedTo(expected)));
     }
 

@@ -18,7 +18,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
 
     /**
      * The first message in each direction. The lower {@code version} of the two is spoken. A node greets other nodes again
-     * when it learns its cluster.
+     * when it learns its cluster or its history.
      *
      * @param cluster the cluster's random id, or 0 if the sender does not know it yet
      * @param token a client's credential, or empty
@@ -26,6 +26,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param to the node that was dialled, or {@link #ANY_NODE}
      * @param forks checksums of the recoveries that made the sender's catalog, if its epoch does not identify it
      * @param standing with those, which of two nodes stays if their catalogs cannot be reconciled: the higher
+     * @param history the name of the history that the sender's data is of; empty from a client or an empty node
+     * @param formerHistory the name that some nodes of that history may still have, or empty
      */
     @Tag(1)
     public record Hello(
@@ -37,14 +39,34 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             long incarnation,
             int to,
             List<Integer> forks,
-            int standing)
+            int standing,
+            String history,
+            String formerHistory)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0);
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "");
         }
 
-        public static Hello ofNode(long cluster, int node, long incarnation, List<Integer> forks, int standing) {
-            return new Hello(VERSION, OLDEST_VERSION, cluster, node, "", incarnation, ANY_NODE, forks, standing);
+        public static Hello ofNode(
+                long cluster,
+                int node,
+                long incarnation,
+                List<Integer> forks,
+                int standing,
+                String history,
+                String formerHistory) {
+            return new Hello(
+                    VERSION,
+                    OLDEST_VERSION,
+                    cluster,
+                    node,
+                    "",
+                    incarnation,
+                    ANY_NODE,
+                    forks,
+                    standing,
+                    history,
+                    formerHistory);
         }
 
         public static Hello of(long cluster, int node, String token) {
@@ -52,7 +74,18 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
 
         Hello addressedTo(int receiver) {
-            return new Hello(version, oldestVersion, cluster, node, token, incarnation, receiver, forks, standing);
+            return new Hello(
+                    version,
+                    oldestVersion,
+                    cluster,
+                    node,
+                    token,
+                    incarnation,
+                    receiver,
+                    forks,
+                    standing,
+                    history,
+                    formerHistory);
         }
 
         /** Leaves out the token. */

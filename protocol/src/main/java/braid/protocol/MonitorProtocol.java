@@ -144,6 +144,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
     /** The kinds of finding. The names are stable. */
     public enum Ailment {
         NOT_FORMED,
+        HELD,
         NO_MAJORITY,
         DISK_FULL,
         NODE_DOWN,
@@ -160,6 +161,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HAND_OFF_HELD,
         GROUP_BEHIND,
         LAG_UNKNOWN,
+        RECORDS_DROPPED,
         KEYS_PLACED_APART,
         HELD_BACK,
         TOKENS_SUSPENDED,

@@ -7,6 +7,7 @@ import braid.kafka.StockProducer.Library;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,8 @@ class ProducerRecoveryTest {
     private static void goBack(TestCluster cluster, boolean byForce) {
         NODES.forEach(cluster.nodes::kill);
         NODES.forEach(cluster.nodes::restoreDisk);
+        String history = UUID.randomUUID().toString();
+        NODES.forEach(node -> cluster.nodes.nameRestore(node, history));
         if (byForce) {
             cluster.nodes.wipeDisk(1);
             cluster.nodes.wipeDisk(2);

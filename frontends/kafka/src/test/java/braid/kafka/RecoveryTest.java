@@ -74,7 +74,7 @@ class RecoveryTest {
             assertThat(cluster.readAll("orders")).hasSize(10);
             restartAll(cluster, cluster.nodes::copyDisk);
             cluster.write("orders", 10, 20);
-            restartAll(cluster, cluster.nodes::restoreDisk);
+            restore(cluster);
             try (var producer = cluster.producer()) {
                 for (int i = 0; i < 30; i++) {
                     var unused = producer.send(new ProducerRecord<>("orders", "k" + i, "later"));
@@ -114,7 +114,7 @@ class RecoveryTest {
             try (var lost = memberOf(cluster, "lost")) {
                 assertThat(TestCluster.take(lost, 20)).hasSize(20);
             }
-            restartAll(cluster, cluster.nodes::restoreDisk);
+            restore(cluster);
             try (var producer = cluster.producer()) {
                 var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
             }
@@ -153,6 +153,13 @@ class RecoveryTest {
         assertThat(further.positionOf(4)).isEqualTo(4);
         assertThatThrownBy(() -> further.positionOf(5)).isInstanceOf(BraidException.class);
         assertThatThrownBy(() -> further.positionOf(LEAST_JUMP + 10)).isInstanceOf(BraidException.class);
+    }
+
+    private static void restore(TestCluster cluster) {
+        restartAll(cluster, node -> {
+            cluster.nodes.restoreDisk(node);
+            cluster.nodes.nameRestore(node, "second");
+        });
     }
 
     /** One node's disk goes back in time, and the other two are emptied. */

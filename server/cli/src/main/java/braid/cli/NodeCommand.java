@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
         footer = "  braid node run --config /etc/braid/braid.conf",
         subcommands = {
             NodeCommand.Run.class,
+            RestoreCommand.class,
             NodeCommand.AcceptMove.class,
             SalvageCommand.class,
             RetireCommand.SafeToStop.class,

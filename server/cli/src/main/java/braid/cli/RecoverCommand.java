@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "Force shards that have lost their majority for good back to life, each from its best surviving replica.",
             "Acknowledged changes may be lost. Without --force it shows a plan and its risk, and saves it on this machine.",
             "--force applies that plan, and fails if there is none or the cluster no longer fits it.",
-            "With --restored, record that all disks were rolled back before the last start. Copied folders are noticed without it.",
+            "With --restored, record that the cluster last started from a backup that 'node restore' had not named.",
             "That tells Kafka clients, HTTP writers and workers, and readers with 48-character cursors."
         },
         footer = {

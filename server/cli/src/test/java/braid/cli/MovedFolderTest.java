@@ -10,6 +10,7 @@ import braid.protocol.ReadProtocol.Describe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,11 +34,43 @@ final class MovedFolderTest {
             assertThat(restoresAfterAStart(cluster)).isZero();
 
             cluster.restoreDisk(0);
+            assertHeldAndRelease(cluster);
             assertThat(restoresAfterAStart(cluster)).isOne();
 
-            Files.createFile(data.resolve("restored"));
+            shell.run("node", "restore", data, "--history", "second").succeeded();
             shell.run("node", "accept-move", data).failedWith(ErrorCode.CONFLICT, "restored");
             assertThat(restoresAfterAStart(cluster)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aRestoreTakesANewNameAndAStoppedNode(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            Path data = cluster.dataDir(0);
+            shell.run("node", "restore", data, "--history", "second").failedWith(ErrorCode.FOLDER_IN_USE);
+            cluster.kill(0);
+            shell.run("node", "restore", data, "--history", "").failedWith(ErrorCode.INVALID_ARGUMENT);
+            shell.run("node", "restore", data, "--history", "x".repeat(65)).failedWith(ErrorCode.INVALID_ARGUMENT);
+
+            shell.run("node", "restore", data, "--history", "mistyped").succeeded();
+            shell.run("node", "restore", data, "--history", "x".repeat(64)).succeeded();
+            assertThat(restoresAfterAStart(cluster)).isOne();
+            assertThat(restoresAfterAStart(cluster)).isOne();
+
+            shell.run("node", "restore", data, "--history", "x".repeat(64)).failedWith(ErrorCode.CONFLICT, "new name");
+        }
+    }
+
+    @Test
+    void whereDisksAreSnapshottedEveryStartOfAllNodesWaitsForTheOperator(@TempDir Path folder) {
+        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("data.snapshots", "true"));
+        try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            cluster.kill(0);
+
+            assertHeldAndRelease(cluster);
+            assertThat(restoresAfterAStart(cluster)).isOne();
         }
     }
 
@@ -46,7 +79,19 @@ final class MovedFolderTest {
         shell.run("node", "accept-move", folder).failedWith(ErrorCode.NOT_FOUND, "data folder");
         shell.run("node", "accept-move", folder.resolve("missing")).failedWith(ErrorCode.NOT_FOUND, "data folder");
 
+        shell.run("node", "restore", folder, "--history", "second").failedWith(ErrorCode.NOT_FOUND, "data folder");
         assertThat(folder).isEmptyDirectory();
+    }
+
+    private static void assertHeldAndRelease(LocalCluster cluster) {
+        cluster.start(0);
+        Shell operator = new Shell(cluster.servers());
+        String status;
+        do {
+            status = operator.run("cluster", "status").succeeded();
+            assertThat(status).contains("NOT FULLY AVAILABLE");
+        } while (!status.contains("braid node restore"));
+        operator.run("cluster", "recover", "--restored", "--force").succeeded();
     }
 
     /** The write waits for the record of a restore. Leaves the node stopped. */

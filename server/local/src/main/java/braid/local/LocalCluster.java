@@ -9,6 +9,7 @@ import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.FrontendSettings;
+import braid.server.RestoredFolder;
 import braid.server.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -211,6 +212,15 @@ public final class LocalCluster implements AutoCloseable {
 
     public void restoreDisk(int node) {
         node(node).restoreDisk();
+    }
+
+    /** Names the history that a stopped node's restored data begins, as {@code braid node restore} does. */
+    public void nameRestore(int node, String history) {
+        try {
+            RestoredFolder.name(dataDir(node), history);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts empty nodes with the next numbers, which join the cluster. */

@@ -11,6 +11,7 @@ import braid.model.BraidException;
 import braid.node.Node;
 import braid.peer.Tenants;
 import braid.protocol.Use.Resource;
+import braid.shard.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -102,6 +103,9 @@ public final class Server implements AutoCloseable {
         CompletableFuture<Node> started = new CompletableFuture<>();
         host.loop().execute(() -> {
             try {
+                if (file.get(Settings.SNAPSHOTS).orElse(false)) {
+                    Anchor.markRestored(host.disk());
+                }
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());

@@ -24,6 +24,13 @@ public final class Settings {
 
     public static final Setting<Integer> ID = define("id", Values.between(0, MAX_NODES - 1));
     public static final Setting<Path> DATA = define("data", Values::path);
+
+    /**
+     * Takes every start for one from a copy, so that no rollback of whole disks passes for a power cut. It is off since each
+     * start of all nodes then waits for an operator. Turn it on where disks are snapshotted. See journal/named-histories.md.
+     */
+    public static final Setting<Boolean> SNAPSHOTS = define("data.snapshots", Values::flag);
+
     public static final Setting<Address> LISTEN = define("listen", Address::parse);
     public static final Setting<Address> ADVERTISE = define("advertise", Address::parse);
     public static final Setting<String> ZONE = define("zone", text -> text);

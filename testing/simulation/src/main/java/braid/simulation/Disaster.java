@@ -53,17 +53,22 @@ final class Disaster {
         cluster.nodes.forEach(SimNode::startIfDown);
         world.runFor(micros);
 
-        boolean blocks = !stopped && micros % 2 == 0;
-        log.accept(blocks ? "rolling the disks back" : "restoring");
+        boolean blocks = random.nextBoolean();
+        boolean unnoticed = blocks && random.nextInt(4) > 0;
+        log.accept(
+                unnoticed ? "rolling the disks back without a word" : blocks ? "rolling the disks back" : "restoring");
+        List<SimDisk.Image> folders = unnoticed ? copies : Restorer.named(world, copies);
+        if (unnoticed) {
+            loss.onRolledBack();
+        }
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
         forgetLayouts.run();
         for (SimNode node : cluster.nodes) {
             if (blocks) {
-                loss.onRolledBack();
-                node.host.disk().restore(copies.get(node.id()));
+                node.host.disk().restore(folders.get(node.id()));
             } else {
-                node.host.disk().copyIn(copies.get(node.id()));
+                node.host.disk().copyIn(folders.get(node.id()));
             }
             world.schedule(random.nextLong(300_000), node::startIfDown);
         }

@@ -37,6 +37,9 @@ final class LossSeries {
     private static final List<String> NAMES = List.of("orders", "payments", "letters", "stock");
     private static final int WRITES_AT_ONCE = 24;
 
+    /** The disks of all nodes, and what they held. */
+    private record Backup(List<SimDisk.Image> disks, List<String> tables, Set<String> saved, Set<String> inDoubt) {}
+
     private final World world;
     private final RandomGenerator random;
     private final Consumer<String> log;
@@ -48,7 +51,7 @@ final class LossSeries {
     private final Set<String> saved = new TreeSet<>();
 
     private final Set<String> inDoubt = new TreeSet<>();
-    private final List<List<SimDisk.Image>> backups = new ArrayList<>();
+    private final List<Backup> backups = new ArrayList<>();
     private int writes;
 
     private LossSeries(long seed, Consumer<String> story) {
@@ -117,22 +120,29 @@ final class LossSeries {
 
     private void backUp() {
         log.accept("backing up");
+        List<String> tables = tables();
         cluster.nodes.forEach(node -> node.host.kill());
-        backups.add(cluster.nodes.stream().map(node -> node.host.disk().copy()).toList());
+        List<SimDisk.Image> disks =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        backups.add(new Backup(disks, tables, Set.copyOf(saved), Set.copyOf(inDoubt)));
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
     }
 
     private void restore() {
-        List<SimDisk.Image> backup = cluster.pick(backups);
+        Backup backup = cluster.pick(backups);
         log.accept("restoring backup " + backups.indexOf(backup));
-        cluster.nodes.forEach(node -> node.host.crash());
-        cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
-        cluster.nodes.forEach(SimNode::restart);
-        awaitHealth();
-        if (random.nextBoolean()) {
+        boolean named = new Restorer(cluster, log).restore(backup.disks);
+        if (!named || random.nextBoolean()) {
             world.await(newClient().admin().recordRestore());
         }
+        awaitHealth();
+        check(tables().equals(backup.tables), "A restored catalog is not the backup's", backup.tables);
+        saved.clear();
+        saved.addAll(backup.saved);
+        inDoubt.clear();
+        inDoubt.addAll(backup.inDoubt);
+        verify();
         acceptLoss();
     }
 

@@ -8,6 +8,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMES
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.protocol.KafkaProtocol;
 import braid.simulation.check.PartitionReading;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
@@ -131,7 +132,8 @@ final class SimKafkaConsumer {
             if (offset == EARLIEST_TIMESTAMP) {
                 // A partition that was empty at a loss has its first record at the base of the next era, a multiple of
                 // 10^7.
-                long position = cluster.history.loss() == null ? answer.offset() : answer.offset() % 10_000_000;
+                long position =
+                        cluster.history.loss() == null ? answer.offset() : answer.offset() % KafkaProtocol.SHIFT_STEP;
                 check(position == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else {

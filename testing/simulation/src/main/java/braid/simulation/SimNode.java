@@ -26,6 +26,8 @@ final class SimNode {
     NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
     boolean leaving;
+    /** Whether it may stop because its folder is of another history than the founders'. */
+    boolean mayMeetAnotherHistory;
 
     private final World world;
     private final Consumer<Node> onStarted;
@@ -231,7 +233,8 @@ final class SimNode {
 
     private void onFailure(Throwable cause) {
         boolean wasRemoved = leaving && cause instanceof BraidException;
-        if (!wasRemoved && !isInjected(cause)) {
+        boolean wasParted = mayMeetAnotherHistory && Futures.isRefusal(cause, ErrorCode.WRONG_CLUSTER);
+        if (!wasRemoved && !wasParted && !isInjected(cause)) {
             world.fail(host.name(), cause);
         }
     }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Catalog;
 import braid.testing.SimDisk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A node on its newer folder starts together with the restored ones, so before the restore is on record. */
 final class EarlyNewerFolderTest extends Story {
-    @ExpectedToFail
+    @Test
     void theClusterKeepsTheBackupsCatalog() {
         start(3, 4, 20, 1);
         cluster.createFeed("dropped", List.of("orders"), List.of(), 1);
@@ -21,11 +22,10 @@ final class EarlyNewerFolderTest extends Story {
         restoreAllButTheAddedNode(backup);
 
         assertThat(leaderOf(Catalog.SHARD).node().context().catalog().feed("dropped"))
-                .as(ExpectedToFail.SYMPTOM)
                 .isNotNull();
     }
 
-    @ExpectedToFail
+    @Test
     void anAddedNodeWithLostReplicasStops() {
         start(3, 4, 20, 1);
         List<SimDisk.Image> backup = backUp();
@@ -33,7 +33,7 @@ final class EarlyNewerFolderTest extends Story {
 
         restoreAllButTheAddedNode(backup);
 
-        assertThat(node(3).isRunning()).as(ExpectedToFail.SYMPTOM).isFalse();
+        assertThat(node(3).isRunning()).isFalse();
     }
 
     private void add() {
@@ -44,10 +44,11 @@ final class EarlyNewerFolderTest extends Story {
 
     private void restoreAllButTheAddedNode(List<SimDisk.Image> backup) {
         cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> named = Restorer.named(world, backup);
         for (int id = 0; id < backup.size(); id++) {
-            node(id).host.disk().copyIn(backup.get(id));
+            node(id).host.disk().copyIn(named.get(id));
         }
-        node(3).mayBeRefused(true);
+        node(3).mayMeetAnotherHistory = true;
         node(3).restart();
         cluster.nodes.forEach(SimNode::startIfDown);
         pass(15);

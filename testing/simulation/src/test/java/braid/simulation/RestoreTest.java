@@ -3,6 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
+import braid.catalog.HistoryName;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -15,6 +16,8 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.Numbering;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.Anchor;
@@ -27,12 +30,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which starts count as a restore, with no word from an operator. A Kafka offset stands for the clients that carry no epoch. */
+/** Which starts count as a restore. A Kafka offset stands for the clients that carry no epoch. */
 final class RestoreTest extends Story {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 6})
@@ -145,7 +149,7 @@ final class RestoreTest extends Story {
     }
 
     @Test
-    void aStreamThatHasGivenAwayTheOnlyRestoredShardIsTold() {
+    void aStreamThatHasGivenAwayTheOnlyRestoredShardIsTold() throws IOException {
         start(6, 2, 20, 2);
         String key = keyIn(1);
         world.await(move(key, 0));
@@ -157,9 +161,12 @@ final class RestoreTest extends Story {
         assertThat(seen).map(Change::valueText).containsExactly("lost", "kept");
 
         List<SimNode> set = cluster.replicasOf(1);
-        set.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.kill());
         set.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
-        set.forEach(SimNode::restart);
+        for (SimNode node : cluster.nodes) {
+            HistoryName.write(node.host.disk(), "partial"); // The command would count all shards as restored.
+            node.restart();
+        }
         awaitHealth();
 
         Start resumed = Start.after(seen.get(1).cursor());
@@ -172,7 +179,7 @@ final class RestoreTest extends Story {
     void noShardServesBeforeTheRestoreIsRecorded() {
         start(6, 2, 20, 2);
         List<SimNode> late = cluster.replicasOf(1);
-        List<SimDisk.Image> backup = backUp();
+        List<SimDisk.Image> backup = Restorer.named(world, backUp());
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
         cluster.nodes.stream().filter(node -> !late.contains(node)).forEach(SimNode::restart);
@@ -193,7 +200,7 @@ final class RestoreTest extends Story {
     void aRestoreWithoutOneNodesCopyGoesOnAfterAForcedRecovery() {
         start(3, 2, 20, 1);
         put(10);
-        List<SimDisk.Image> backup = backUp();
+        List<SimDisk.Image> backup = Restorer.named(world, backUp());
         long lost = put(20);
         cluster.nodes.forEach(node -> node.host.kill());
         for (int id : List.of(0, 1)) {
@@ -249,20 +256,61 @@ final class RestoreTest extends Story {
         start(3, 2, 20, 1);
         cluster.nodes.forEach(node -> node.host.disk().spareInodes());
 
-        assertUnsafe(loseByABackupWithoutARecord(full));
+        assertUnsafe(loseByABackupWithoutARecord(full, this::copyInAndRelease));
     }
 
-    @ExpectedToFail
-    void aBackupIsNoticedThoughItsDisksHadNoRoomForAnEmptyFile() throws IOException {
+    /** Such a backup is what an earlier release leaves, so nothing but the command tells it from an upgrade. */
+    @Test
+    void aBackupWhoseDisksHadNoRoomForAnEmptyFileIsNotNoticed() throws IOException {
         start(3, 2, 20, 1);
+        loseByABackupWithoutARecord(true, this::copyInUnnamed);
+        assertThat(recoveries()).isEmpty();
+    }
 
-        loseByABackupWithoutARecord(true);
+    @Test
+    void aBackupWhoseDisksHadNoRoomForAnEmptyFileIsRestoredByTheCommand() throws IOException {
+        start(3, 2, 20, 1);
+        assertUnsafe(loseByABackupWithoutARecord(true, backup -> restore(backup, Duration.ZERO)));
+    }
 
-        assertThat(recoveries()).as(ExpectedToFail.SYMPTOM).isNotEmpty();
+    @Test
+    void aBackupOfANamedHistoryNeedsANameOfItsOwn() {
+        start(3, 2, 20, 1);
+        restore(backUp(), Duration.ZERO);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+
+        copyInAndRelease(backup);
+        put(50);
+
+        assertUnsafe(lost);
+    }
+
+    private void copyInUnnamed(List<SimDisk.Image> backup) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+    }
+
+    private void copyInAndRelease(List<SimDisk.Image> backup) {
+        copyInUnnamed(backup);
+        assertHeldAndRelease();
+    }
+
+    private void assertHeldAndRelease() {
+        pass(40);
+        ClusterStatus status = world.await(newClient().admin().status());
+        assertThat(status.available()).isFalse();
+        assertThat(status.problems()).anyMatch(problem -> problem.contains("braid node restore"));
+        assertThat(world.await(newClient().call(new Diagnose())).findings())
+                .anyMatch(finding -> finding.ailment() == Ailment.HELD);
+        world.await(newClient().admin().recordRestore());
+        awaitHealth();
     }
 
     /** With {@code full}, the folders have no anchor, as after an upgrade, and their nodes run on full disks. Returns a lost offset. */
-    private long loseByABackupWithoutARecord(boolean full) throws IOException {
+    private long loseByABackupWithoutARecord(boolean full, Consumer<List<SimDisk.Image>> restore) throws IOException {
         put(10);
         cluster.nodes.forEach(node -> node.host.kill());
         for (SimNode node : cluster.nodes) {
@@ -287,7 +335,7 @@ final class RestoreTest extends Story {
         long lost = put(20);
         assertThat(recoveries()).isEmpty();
 
-        restore(backup, Duration.ZERO);
+        restore.accept(backup);
         put(50);
         return lost;
     }
@@ -333,8 +381,33 @@ final class RestoreTest extends Story {
         assertThat(SimHttp.errorIn(answerTo(http, write + 2, change))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotOfBlocksCountsAsARestoreIfItIsNamedOrMarked(boolean named) {
+        start(3, 2, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+        cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> disks = named ? Restorer.named(world, backup) : backup;
+        cluster.nodes.forEach(node -> node.host.disk().restore(disks.get(node.id())));
+
+        if (named) {
+            cluster.nodes.forEach(SimNode::restart);
+            awaitHealth();
+        } else {
+            startWithFile("restored");
+            assertHeldAndRelease();
+        }
+        put(50);
+        backUp();
+
+        assertUnsafe(lost);
+        assertThat(recoveries()).hasSize(1);
+    }
+
     @Test
-    void aSnapshotOfBlocksCountsAsARestoreIfAFileSaysSo() {
+    void aRollbackThatNobodyNamesOrAnnouncesPassesForAPowerCut() {
         start(3, 2, 20, 1);
         put(10);
         List<SimDisk.Image> backup = backUp();
@@ -342,12 +415,12 @@ final class RestoreTest extends Story {
         cluster.nodes.forEach(node -> node.host.kill());
         cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
 
-        startWithFile("restored");
+        cluster.nodes.forEach(SimNode::restart);
         put(50);
-        backUp();
 
+        assertThat(positionOf(lost)).isEqualTo(30);
+        world.await(cluster.operator.admin().recordRestore());
         assertUnsafe(lost);
-        assertThat(recoveries()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -364,7 +437,8 @@ final class RestoreTest extends Story {
             assertThat(put(1)).isEqualTo(before + 1);
 
             cluster.nodes.forEach(node -> node.host.kill());
-            cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
+            List<SimDisk.Image> named = Restorer.named(world, backup);
+            cluster.nodes.forEach(node -> node.host.disk().copyIn(named.get(node.id())));
             startThroughAPowerCut(operations);
             assertThat(recoveries()).isNotEmpty();
         }
@@ -412,7 +486,6 @@ final class RestoreTest extends Story {
             }
             node.restart();
         }
-        awaitHealth();
     }
 
     /** Writes outside the checked history, and returns the offset of a consumer that has read everything. */

@@ -152,11 +152,11 @@ class SoleCopyTest extends Story {
         disk.create("accept-loss").close();
         disk.syncFolder();
         node(0).restart();
+        world.await(cluster.operator.admin().recordRestore());
         awaitHealth();
         assertRefused(
                 ErrorCode.WRITER_FORGOTTEN,
                 () -> world.await(cluster.operator.writer().put("orders", keyIn(1), "told")));
-        world.await(cluster.operator.admin().recordRestore());
         world.await(cluster.client(cluster.newHost("new")).writer().put("orders", keyIn(0), "later"));
 
         assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))

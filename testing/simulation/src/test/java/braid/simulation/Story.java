@@ -226,8 +226,9 @@ abstract class Story {
 
     void restore(List<SimDisk.Image> copies, Duration clockOffset) {
         cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> named = Restorer.named(world, copies);
         for (SimNode node : cluster.nodes) {
-            node.host.disk().copyIn(copies.get(node.id()));
+            node.host.disk().copyIn(named.get(node.id()));
             node.setClockOffset(clockOffset);
             node.restart();
         }

@@ -177,6 +177,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         faults.kill(all, 0);
         long until = gap();
         all.forEach(cluster::restoreDisk);
+        all.forEach(node -> cluster.nameRestore(node, "audit-" + began));
         acceptTokensInTime();
         faults.heal();
         end(true, complete, from, until, until);
