@@ -52,10 +52,17 @@ final class PlanCheck {
         return isRecorded(step) && catalog.get(Schema.TAKEOVER, step.shard()) == null;
     }
 
+    /** A recovery from a restored folder is itself followed by the record of that restore. */
     private void requireNoOtherRecovery(Recovered step) {
+        boolean done = false;
         List<Catalog.Recovery> all = catalog.recoveries();
         for (int number = Math.max(0, step.recoveries()); number < all.size(); number++) {
-            if (all.get(number).concerns(step.shard()) && !isRecordOf(step, number)) {
+            Catalog.Recovery recovery = all.get(number);
+            if (!recovery.concerns(step.shard()) || (done && recovery.isRestore())) {
+                continue;
+            }
+            done = isRecordOf(step, number);
+            if (!done) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
                         "The plan is outdated: there has been another recovery or a restore of %s since. Preview again."
