@@ -12,6 +12,7 @@ import braid.catalog.Schema.Definition;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Layout;
 import braid.model.Limits;
 import braid.model.Table;
 import braid.peer.NodeContext;
@@ -204,10 +205,8 @@ final class Definitions {
     }
 
     private int streamsOf(int wanted, long partitions) {
-        int streams = wanted != 0
-                ? wanted
-                : (int) Math.max(
-                        1, Math.min(Math.min(catalog.shards() / ReplicaSets.COPIES, Limits.STREAMS), partitions));
+        int streams =
+                wanted != 0 ? wanted : (int) Math.max(1, Math.min(Layout.defaultStreams(catalog.shards()), partitions));
         Layouts.checkCount(streams);
         return streams;
     }

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param owners the stream of each range
  */
 public record Layout(long version, long since, int streams, long[] starts, int[] owners) {
+    /** Returns the number of streams for a feed that asks for none: one for every three shards. */
+    public static int defaultStreams(int shards) {
+        return Math.max(1, Math.min(shards / 3, Limits.STREAMS));
+    }
+
     /** Returns a first layout with whole shards for each stream, or with more streams than shards, part of one. */
     public static Layout first(int streams, int shards) {
         return startingAt(streams, stream -> firstStartOf(stream, streams, shards));

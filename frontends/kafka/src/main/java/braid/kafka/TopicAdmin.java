@@ -2,12 +2,12 @@ package braid.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.client.Admin;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Right.Level;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;
 import java.util.Optional;
@@ -98,11 +98,11 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
-        int partitions = topic.numPartitions() == -1 ? Admin.DEFAULT_STREAMS : topic.numPartitions();
+        int partitions = topic.numPartitions() == -1 ? settings.defaultPartitions : topic.numPartitions();
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
-                ? checkAbsent(call.caller(), result)
+                ? checkCreatable(call, result)
                         .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
-                                ? accepted(checked, topic.numPartitions(), settings)
+                                ? accepted(checked, partitions, settings)
                                 : checked)
                 : call.caller()
                         .client
@@ -127,6 +127,15 @@ final class TopicAdmin {
 
     private static CreatableTopicResult refusal(CreatableTopicResult result, BraidException why) {
         return result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage());
+    }
+
+    private static CompletableFuture<CreatableTopicResult> checkCreatable(Call<?> call, CreatableTopicResult result) {
+        return AuthorizedOperations.of(call, true)
+                .thenCompose(allowed -> allowed.token().may(Level.ADMIN, result.name())
+                        ? checkAbsent(call.caller(), result)
+                        : Futures.refused(
+                                ErrorCode.FORBIDDEN,
+                                "Creating '" + result.name() + "' needs a token with --admin on that name."));
     }
 
     private static CompletableFuture<CreatableTopicResult> checkAbsent(Caller caller, CreatableTopicResult result) {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.Layout;
 import braid.protocol.KafkaProtocol.Brokers;
 import java.util.Map;
 import java.util.Optional;
@@ -57,11 +58,13 @@ final class TopicSettings {
     private final long retentionMillis;
     private final boolean hasSizeLimit;
     final int copies;
+    final int defaultPartitions;
 
     TopicSettings(Brokers cluster) {
         this.retentionMillis = cluster.retentionMillis() == Long.MAX_VALUE ? -1 : cluster.retentionMillis();
         this.hasSizeLimit = cluster.hasSizeLimit();
         this.copies = PartitionReplicas.factorOf(cluster.copies());
+        this.defaultPartitions = Layout.defaultStreams(cluster.copies().size());
     }
 
     /** Returns the type that Kafka gives to a setting that is reported. */

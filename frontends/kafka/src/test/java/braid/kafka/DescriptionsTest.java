@@ -44,7 +44,7 @@ class DescriptionsTest extends ClusterFixture {
     @Test
     void newTopicIsReportedAsItIsLaterDescribed() throws Exception {
         try (var admin = cluster.admin()) {
-            List<NewTopic> topic = List.of(new NewTopic("made", Optional.of(5), Optional.empty()));
+            List<NewTopic> topic = List.of(new NewTopic("made", Optional.empty(), Optional.empty()));
             var checked = admin.createTopics(topic, new CreateTopicsOptions().validateOnly(true));
             checked.all().get();
             var created = admin.createTopics(topic);
@@ -55,7 +55,10 @@ class DescriptionsTest extends ClusterFixture {
             assertThat(settings.get("min.insync.replicas").value()).isEqualTo("2");
             assertThat(settings.entries()).noneMatch(entry -> entry.type() == ConfigEntry.ConfigType.UNKNOWN);
             for (var result : List.of(checked, created)) {
-                assertThat(result.numPartitions("made").get()).isEqualTo(5);
+                assertThat(result.numPartitions("made").get())
+                        .isEqualTo(cluster.braid
+                                .await(cluster.braid.describe("made"))
+                                .streams());
                 assertThat(result.replicationFactor("made").get()).isEqualTo(3);
                 assertThat(result.config("made").get().entries())
                         .hasSameSizeAs(settings.entries())

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -90,7 +92,12 @@ final class KafkaSecurityTest extends SecuredFixture {
 
     @Test
     void authorizedOperationsAreThoseOfTheToken() throws Exception {
-        Issued key = cluster.token("till", List.of(new Right(Level.WRITE, "orders"), new Right(Level.READ, "wages")));
+        Issued key = cluster.token(
+                "till",
+                List.of(
+                        new Right(Level.WRITE, "unmade"),
+                        new Right(Level.WRITE, "orders"),
+                        new Right(Level.READ, "wages")));
         try (var admin = Admin.create(settings(key.secret(), Map.of()))) {
             var topics = admin.describeTopics(
                             List.of("orders", "wages"), new DescribeTopicsOptions().includeAuthorizedOperations(true))
@@ -104,6 +111,9 @@ final class KafkaSecurityTest extends SecuredFixture {
                     .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.READ);
             assertThat(whole.authorizedOperations().get())
                     .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
+            var dryRun = admin.createTopics(
+                    List.of(new NewTopic("unmade", 1, (short) 1)), new CreateTopicsOptions().validateOnly(true));
+            assertThatThrownBy(dryRun.all()::get).hasCauseInstanceOf(TopicAuthorizationException.class);
         }
     }
 
