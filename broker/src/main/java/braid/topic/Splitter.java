@@ -40,7 +40,8 @@ final class Splitter {
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
     Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
         this.open = new ByteWriter[catalog.shards()];
-        this.partBytes = (int) (bytes / open.length * 3 / 2);
+        // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
+        this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
         this.catalog = catalog;
         this.session = session;
         this.lastNumber = lastNumber;
