@@ -29,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MirrorMakerTest extends Peers {
     private static final Path MANUAL = Path.of("../../docs/kafka.md");
 
+    private static final String NO_WORKER_ON_BRAID = "kafka->braid.emit.heartbeats.enabled = false";
+
     private final List<Program> running = new ArrayList<>();
 
     @Test
@@ -37,7 +39,8 @@ class MirrorMakerTest extends Peers {
         braid.await(braid.admin().createTable("orders", 200, "", 4));
         write(0, 500);
 
-        Program mirror = startMirror(kafka, "braid->kafka");
+String workerOnBraid = NO_WORKER_ON_BRAID.replace("false", "true");
+        Program mirror = startMirror(kafka, "braid->kafka", workerOnBraid);
         awaitTopic(kafka, "braid.orders");
         assertThat(read(kafka, "braid.orders", 500)).isEqualTo(read(kafkaServers(), "orders", 500));
 
@@ -61,9 +64,49 @@ class MirrorMakerTest extends Peers {
         write(1100, 1200);
         copied.addAll(read(kafkaServers(), "orders", 200));
         long heartbeats = countIn("heartbeats");
-        startMirror(kafka, "braid->kafka");
+        startMirror(kafka, "braid->kafka", workerOnBraid);
         assertThat(read(kafka, "braid.orders", 1200)).containsExactlyInAnyOrderElementsOf(copied);
         await("the worker on Braid", () -> isAllUp() && countIn("heartbeats") > heartbeats);
+    }
+
+    /** Its topics in Braid are then named just like those of a mirror from Braid. */
+    @Test
+    void intoBraidItAlsoStopsIfItKeepsNamesAndHasItsOffsetSyncsThere() throws Exception {
+        String[] settings = {
+            "replication.policy.class = org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
+            "offset-syncs.topic.location = target",
+            "braid->kafka.emit.heartbeats.enabled = false",
+            "emit.checkpoints.enabled = false"
+        };
+        String kafka = startKafka();
+        try (var producer = producerOf(kafka)) {
+            producer.send(new ProducerRecord<>("orders", "key", "value")).get();
+        }
+        Program mirror = startMirror(kafka, "kafka->braid", settings);
+        awaitTopic(kafkaServers(), "orders");
+        read(kafkaServers(), "orders", 1);
+        stop(mirror);
+        expireEverything();
+
+        assertStopsForLackOfProgress(startMirror(kafka, "kafka->braid", settings));
+        assertThat(countIn("orders")).isEqualTo(1);
+    }
+
+    /** So has a topic that has gained partitions. */
+    @Test
+    void intoBraidItCopiesATopicThatHasKeysInSeveralPartitions() throws Exception {
+        String kafka = startKafka("num.partitions = 4");
+        try (var producer = producerOf(kafka)) {
+            for (int i = 0; i < 2000; i++) {
+                var unused = producer.send(new ProducerRecord<>("orders", i % 4, "k" + i % 7, "v" + i));
+            }
+        }
+        startMirror(kafka, "kafka->braid");
+        awaitTopic(kafkaServers(), "kafka.orders");
+
+        assertThat(read(kafkaServers(), "kafka.orders", 2000))
+                .map(line -> line.replaceAll("braid\\.[^\\]]*", ""))
+                .isEqualTo(read(kafka, "orders", 2000));
     }
 
     @ParameterizedTest
@@ -114,9 +157,8 @@ class MirrorMakerTest extends Peers {
 
         braid.await(braid.admin().createTable("documents", 1));
         braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));
-        String noWorkerOnBraid = "kafka->braid.emit.heartbeats.enabled = false";
-        assertThat(Files.readString(MANUAL)).contains(noWorkerOnBraid);
-        startMirror(kafka, "braid->kafka", noWorkerOnBraid);
+        assertThat(Files.readString(MANUAL)).contains(NO_WORKER_ON_BRAID);
+        startMirror(kafka, "braid->kafka", NO_WORKER_ON_BRAID);
         awaitTopic(kafka, "braid.documents");
         assertThat(read(kafka, "braid.documents", 1).get(0)).hasSizeGreaterThan(1 << 20);
     }
@@ -144,6 +186,16 @@ class MirrorMakerTest extends Peers {
                 javaWith(mirrorMakersClassPath(), "org.apache.kafka.connect.mirror.MirrorMaker", settings.toString()));
         running.add(mirror);
         return mirror;
+    }
+
+    private void assertStopsForLackOfProgress(Program mirror) throws Exception {
+        running.remove(mirror);
+        await("the mirror's end", () -> !mirror.process().isAlive());
+        assertThat(mirror.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
+    }
+
+    private static KafkaProducer<String, String> producerOf(String servers) {
+        return new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
     }
 
     /** It saves its progress as it stops. */

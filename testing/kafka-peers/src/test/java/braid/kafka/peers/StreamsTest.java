@@ -1,5 +1,9 @@
 package braid.kafka.peers;
 
+import org.apache.kafka.streams.kstream.TimeWindows;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -26,14 +30,20 @@ import org.junit.jupiter.api.Test;
 class StreamsTest extends Peers {
     private static final int KEYS = 1000;
 
-    @Test
-    void joinOfTwoTablesMatchesEveryKey() throws Exception {
-        createTopics("customers", "orders", "joined");
+    /** Hashed tables match whichever client writes them. Pinned ones match if their producers partition alike. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void joinOfTwoTablesMatchesEveryKey(boolean pinned) throws Exception {
+        if (pinned) {
+            createTopics("customers", "orders", "joined");
+        } else {
+            List.of("customers", "orders", "joined").forEach(name -> braid.await(braid.admin().createTable(name, 4096, "", 6)));
+        }
         Map<String, String> expected = new HashMap<>();
         try (var producer = producer()) {
             for (int key = 0; key < KEYS; key++) {
                 var unused = producer.send(new ProducerRecord<>("customers", "k" + key, "name" + key));
-                var unusedPut = braid.writer().put("orders", "k" + key, "order" + key);
+                var unusedPut = pinned ? producer.send(new ProducerRecord<>("orders", "k" + key, "order" + key)) : braid.writer().put("orders", "k" + key, "order" + key);
                 expected.put("k" + key, "name" + key + " order" + key);
             }
         }
@@ -58,6 +68,37 @@ class StreamsTest extends Peers {
         Map<String, String> joined = new HashMap<>();
         results.forEach(result -> joined.put(result.key(), result.value()));
         assertThat(joined).isEqualTo(expected);
+    }
+
+    /** A window drops a record that comes too long after a later one of its partition, whatever their keys. */
+    @Test
+    void windowsCountEveryRecordOfABackfill() throws Exception {
+        int sales = 100_000;
+        createTopics("sales");
+        long now = System.currentTimeMillis();
+        try (var producer = producer()) {
+            for (int sale = 0; sale < sales; sale++) {
+                var unused = producer.send(new ProducerRecord<>("sales", null, now - (sales - sale) * 500L, "store" + sale % 60, "v"));
+            }
+        }
+        AtomicInteger read = new AtomicInteger();
+        AtomicInteger counted = new AtomicInteger();
+        StreamsBuilder builder = new StreamsBuilder();
+        Duration minute = Duration.ofMinutes(1);
+        builder.<String, String>stream("sales")
+                .peek((store, sale) -> read.incrementAndGet())
+                .groupByKey()
+                .windowedBy(TimeWindows.ofSizeWithNoGrace(minute))
+                .count(Materialized.<String, Long>as(Stores.inMemoryWindowStore("counts", minute, minute, false)).withLoggingDisabled().withCachingDisabled())
+                .toStream()
+                .foreach((window, count) -> counted.incrementAndGet());
+
+        try (KafkaStreams streams = streams(builder)) {
+            streams.start();
+            await("every sale to be read", () -> read.get() >= sales);
+        }
+
+        assertThat(counted).hasValue(sales);
     }
 
     /** Retention would remove parts of a changelog, and the state that was restored from it would be wrong. */
