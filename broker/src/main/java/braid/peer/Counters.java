@@ -15,9 +15,12 @@ public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
     private final Waits waits = new Waits();
     private final Tenants tenants;
+    private final DroppedProducers droppedProducers;
 
     public Counters(Loop loop) {
         this.tenants = new Tenants(loop::nowMicros);
+        this.droppedProducers = new DroppedProducers(loop::nowMicros);
+        add("kafka_dropped_producers_total", droppedProducers::total);
     }
 
     /** Adds a number, which will be read on the loop. */
@@ -27,6 +30,10 @@ public final class Counters {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public DroppedProducers droppedProducers() {
+        return droppedProducers;
     }
 
     public Waits waits() {

@@ -129,6 +129,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile boolean refused;
 
     private final AtomicBoolean dropped = new AtomicBoolean();
+    private final AtomicBoolean countedAsDropped = new AtomicBoolean();
     private boolean awaitsAnswersToWrites;
 
     // Only the socket's thread uses these.
@@ -240,6 +241,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** A producer that is hung up on writes on elsewhere, so what it has sent here must first be past saving. */
     private void hangUp(String why, Runnable close) {
+        if (leftovers.mustBeSaved() && !countedAsDropped.getAndSet(true)) {
+            broker.context.onProducerDropped();
+            broker.loop.execute(
+                    () -> broker.complaints.log(this, "writes with acks=0, and may have lost records: " + why));
+        }
         if (!channel.isOpen()) {
             return;
         }

@@ -148,10 +148,11 @@ final class Leftovers {
         /** A round's first read may be one that TLS has asked for. Without {@code autoRead}, only a close brings a second. */
         @Override
         public ByteBuf allocate(ByteBufAllocator pool) {
-            findsNothing = !isFirstOfRound && !channel.config().isAutoRead() && mayWait() && Places.mayLinger(channel);
+            findsNothing = !isFirstOfRound && !channel.config().isAutoRead() && mayWait();
             isFirstOfRound = false;
             if (findsNothing && !heldBack) {
                 heldBack = true;
+                Places.linger(channel);
                 channel.pipeline().addFirst(new LaterReads(reads));
             }
             return findsNothing ? pool.ioBuffer(0) : reads.allocate(pool);

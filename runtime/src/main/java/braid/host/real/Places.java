@@ -62,10 +62,15 @@ public final class Places {
         }
     }
 
-    /** Returns whether a connection may stay open though its client has left. Half the places are kept for live clients. */
-    public static boolean mayLinger(Channel channel) {
+    /**
+     * Lets a connection stay open though its client has left, and frees its place. While there are as many such
+     * connections as places, no new client is seated.
+     */
+    public static void linger(Channel channel) {
         Places port = channel.attr(PORT).get();
-        return port == null || port.linger(channel);
+        if (port != null) {
+            port.beginLingering(channel);
+        }
     }
 
     /** Notes a connection that one of this node's frontends is making. It needs no place, since its callers have theirs. */
@@ -76,7 +81,10 @@ public final class Places {
 
     private synchronized boolean take(Channel channel) {
         if (strangers.contains(channel)) {
-            if (clients.size() < limit) {
+            if (lingering.contains(channel) && lingering.size() <= limit) {
+                return strangers.remove(channel);
+            }
+            if (clients.size() < limit && lingering.size() < limit) {
                 clients.add(channel);
             } else if (!isFromFrontend(channel)) {
                 return false;
@@ -86,11 +94,11 @@ public final class Places {
         return true;
     }
 
-    private synchronized boolean linger(Channel channel) {
-        if (lingering.size() < limit / 2 && lingering.add(channel)) {
+    private synchronized void beginLingering(Channel channel) {
+        clients.remove(channel);
+        if (lingering.add(channel)) {
             var unused = channel.closeFuture().addListener(closed -> endLingering(channel));
         }
-        return lingering.contains(channel);
     }
 
     private synchronized void endLingering(Channel channel) {

@@ -1,6 +1,7 @@
 package braid.host.real;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -10,16 +11,20 @@ import org.junit.jupiter.api.Test;
 /** Connections that stay open after their clients have left. */
 class LingeringTest {
     @Test
-    void theyGetHalfThePlacesAndGiveThemBack() {
-        Places places = new Places(4);
+    void theyFreeTheirPlacesAndKeepOutNewClientsOnlyOnceTheyAreAsMany() {
+        Places places = new Places(2);
         List<EmbeddedChannel> channels =
-                Stream.generate(() -> new EmbeddedChannel()).limit(3).toList();
+                Stream.generate(() -> new EmbeddedChannel()).limit(4).toList();
         channels.forEach(places::enter);
+        Places.seat(channels.get(0), "connections");
+        Places.linger(channels.get(0));
+        Places.seat(channels.get(1), "connections");
+        Places.seat(channels.get(2), "connections");
+        Places.linger(channels.get(1));
 
-        assertThat(channels.stream().map(Places::mayLinger)).containsExactly(true, true, false);
-        assertThat(Places.mayLinger(channels.get(0))).isTrue();
+        assertThatThrownBy(() -> Places.seat(channels.get(3), "connections")).hasMessageContaining("limit of 2");
 
         var unused = channels.get(0).close();
-        assertThat(Places.mayLinger(channels.get(2))).isTrue();
+        assertThatCode(() -> Places.seat(channels.get(3), "connections")).doesNotThrowAnyException();
     }
 }

@@ -93,6 +93,10 @@ public final class FrontendContext {
         return isSecured() && token.equals(ownToken()) ? builder.withoutAddressSearch() : builder;
     }
 
+    public void onProducerDropped() {
+        shared.node.context().counters().droppedProducers().add();
+    }
+
     public Tenants tenants() {
         return shared.node.context().counters().tenants();
     }
