@@ -52,6 +52,7 @@ record Probes(Recorder recorder, Path folder, long seed) {
             foreign = BadCursors.firstMarkIn(cluster);
             new KeylessRecords(recorder, cluster).run();
             new KcatFlood(recorder, cluster).run(random);
+            new PinnedRecords(recorder, cluster).run();
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("secured"), THREE.withSecurity(true))) {
             new BadCursors(recorder, cluster).run(foreign, random);
