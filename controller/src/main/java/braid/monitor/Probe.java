@@ -126,7 +126,8 @@ final class Probe {
                 List.of(),
                 tallies.tables(),
                 tallies.feeds(),
-                List.of());
+                List.of(),
+                false);
     }
 
     private Seen health(long free) {
@@ -161,7 +162,8 @@ final class Probe {
                 crowded,
                 List.of(),
                 List.of(),
-                context.counters().tenants().heaviest());
+                context.counters().tenants().heaviest(),
+                context.counters().droppedProducers().anyInTheLastHour());
     }
 
     private boolean isCalm() {

@@ -27,6 +27,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param crowdedShards those whose names are too many to be among them
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
+     * @param droppedProducers whether it has hung up on a Kafka producer with acks=0 in the last hour
      */
     @Tag(265)
     record Seen(
@@ -41,7 +42,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Integer> crowdedShards,
             List<Tally> tables,
             List<Tally> feeds,
-            List<Use> heaviest)
+            List<Use> heaviest,
+            boolean droppedProducers)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a change may be trimmed from it. */

@@ -3,6 +3,8 @@ package braid.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.ClusterPlan;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -72,6 +75,23 @@ final class LeftoversTest {
             for (Wire wire : wires) {
                 assertThat(wire.socket.getInputStream().read()).isEqualTo(-1);
             }
+        }
+    }
+
+    /** The producer cannot be told, as on Apache Kafka. */
+    @Test
+    void aRefusedWriteEndsTheConnectionAndTheDoctorWarns(@TempDir Path folder) throws IOException {
+        try (var cluster = new TestCluster(folder, ClusterPlan.of(1))) {
+            BooleanSupplier warns = () -> cluster.braid.await(cluster.braid.call(new Diagnose())).findings().stream()
+                    .anyMatch(finding -> finding.ailment() == Ailment.RECORDS_DROPPED);
+            assertThat(warns.getAsBoolean()).isFalse();
+            wires.add(new Wire(cluster.nodes.kafkaAddress(0)));
+
+            wires.get(0).send(write(0, "for a table that is not there"), 9);
+
+            assertThat(wires.get(0).socket.getInputStream().read()).isEqualTo(-1);
+            TestCluster.await("the doctor's warning", warns);
+            assertThat(cluster.hasLogged(0, "may have lost records")).isTrue();
         }
     }
 

@@ -39,7 +39,7 @@ class MirrorMakerTest extends Peers {
         braid.await(braid.admin().createTable("orders", 200, "", 4));
         write(0, 500);
 
-String workerOnBraid = NO_WORKER_ON_BRAID.replace("false", "true");
+        String workerOnBraid = NO_WORKER_ON_BRAID.replace("false", "true");
         Program mirror = startMirror(kafka, "braid->kafka", workerOnBraid);
         awaitTopic(kafka, "braid.orders");
         assertThat(read(kafka, "braid.orders", 500)).isEqualTo(read(kafkaServers(), "orders", 500));
@@ -195,7 +195,8 @@ String workerOnBraid = NO_WORKER_ON_BRAID.replace("false", "true");
     }
 
     private static KafkaProducer<String, String> producerOf(String servers) {
-        return new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
+        return new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
     }
 
     /** It saves its progress as it stops. */

@@ -1,9 +1,5 @@
 package braid.kafka.peers;
 
-import org.apache.kafka.streams.kstream.TimeWindows;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,8 +21,11 @@ import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 import org.apache.kafka.streams.kstream.KTable;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamsTest extends Peers {
     private static final int KEYS = 1000;
@@ -37,13 +37,16 @@ class StreamsTest extends Peers {
         if (pinned) {
             createTopics("customers", "orders", "joined");
         } else {
-            List.of("customers", "orders", "joined").forEach(name -> braid.await(braid.admin().createTable(name, 4096, "", 6)));
+            List.of("customers", "orders", "joined")
+                    .forEach(name -> braid.await(braid.admin().createTable(name, 4096, "", 6)));
         }
         Map<String, String> expected = new HashMap<>();
         try (var producer = producer()) {
             for (int key = 0; key < KEYS; key++) {
                 var unused = producer.send(new ProducerRecord<>("customers", "k" + key, "name" + key));
-                var unusedPut = pinned ? producer.send(new ProducerRecord<>("orders", "k" + key, "order" + key)) : braid.writer().put("orders", "k" + key, "order" + key);
+                var unusedPut = pinned
+                        ? producer.send(new ProducerRecord<>("orders", "k" + key, "order" + key))
+                        : braid.writer().put("orders", "k" + key, "order" + key);
                 expected.put("k" + key, "name" + key + " order" + key);
             }
         }
@@ -78,7 +81,8 @@ class StreamsTest extends Peers {
         long now = System.currentTimeMillis();
         try (var producer = producer()) {
             for (int sale = 0; sale < sales; sale++) {
-                var unused = producer.send(new ProducerRecord<>("sales", null, now - (sales - sale) * 500L, "store" + sale % 60, "v"));
+                var unused = producer.send(
+                        new ProducerRecord<>("sales", null, now - (sales - sale) * 500L, "store" + sale % 60, "v"));
             }
         }
         AtomicInteger read = new AtomicInteger();
@@ -89,7 +93,9 @@ class StreamsTest extends Peers {
                 .peek((store, sale) -> read.incrementAndGet())
                 .groupByKey()
                 .windowedBy(TimeWindows.ofSizeWithNoGrace(minute))
-                .count(Materialized.<String, Long>as(Stores.inMemoryWindowStore("counts", minute, minute, false)).withLoggingDisabled().withCachingDisabled())
+                .count(Materialized.<String, Long>as(Stores.inMemoryWindowStore("counts", minute, minute, false))
+                        .withLoggingDisabled()
+                        .withCachingDisabled())
                 .toStream()
                 .foreach((window, count) -> counted.incrementAndGet());
 
