@@ -36,6 +36,11 @@ final class FeedEnds {
         return end;
     }
 
+    /** A replica that restarts does not know that its last entry was committed. The second round keeps the end below any later safe point. */
+    private CompletableFuture<Located> locateTwice(Locate request) {
+        return locator.apply(request).thenCompose(end -> locator.apply(request).thenApply(beyond -> end));
+    }
+
     private void askNext() {
         asking = !waiting.isEmpty();
         if (asking) {
@@ -46,7 +51,7 @@ final class FeedEnds {
             waiting.remove(feed);
             Futures.whenDone(
                     loop,
-                    locator.apply(new Locate(feed, List.of(), Edge.LATEST))
+                    locateTwice(new Locate(feed, List.of(), Edge.LATEST))
                             .whenComplete((located, down) -> loop.execute(this::askNext)),
                     located -> end.complete(located.stamp()),
                     end::completeExceptionally);

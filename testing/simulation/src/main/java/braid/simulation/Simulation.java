@@ -116,6 +116,8 @@ public final class Simulation {
         if (disastrous) {
             faults.spareTheDisks();
             world.runFor(random.nextLong(stormMicros / 2));
+            // Workers that drop out around the loss leave no cursor that could show it.
+            others.forEach(each -> scatter(pick(0, 6), AFTERMATH_MICROS, each::disturb));
             Disaster disaster = new Disaster(cluster, faults, log);
             if (random.nextBoolean()) {
                 disaster.restoreAfter(random.nextLong(stormMicros / 2));
@@ -141,6 +143,9 @@ public final class Simulation {
         checkThatAllHeals(traffic, changes);
         others.forEach(
                 each -> await(each.getClass().getSimpleName() + " to catch up", each::isCaughtUp, each::toString));
+        if (cluster.plan.trims()) {
+            new StandingGroup(cluster).run();
+        }
         traffic.verify();
         pinned.verify();
         cluster.verify();

@@ -112,6 +112,23 @@ final class AbandonedWorkTest extends Story {
         assertTheGroupGoesOn();
     }
 
+    /** After a restart, a replica does not know that its last entry was committed. */
+    @Test
+    void norIfTheShardWasIdleSinceAndItsSurvivorHasRestarted() {
+        start(6, 2, 20, 2);
+        join(options(2));
+        machine.crash();
+        pass(10);
+        SimNode survivor = followerOf(1);
+        http.loseAllBut(survivor);
+        survivor.host.crash();
+        survivor.restart();
+        pass(5);
+        http.recover();
+
+        assertTheGroupGoesOn();
+    }
+
     @Test
     void norDoesOneThatLeftDuringTheOutageWithAllDone() {
         start(6, 2, 20, 2);
