@@ -212,3 +212,15 @@ all five Debezium scripts pass. No review has checked that change.
 
 The testers' recorder was outdated too. Its checker now takes a jump of Kafka's offsets by any multiple of 10<sup>7</sup>, and the mark of the first layout in the cursor
 of a reader that asked for that layout.
+
+## HTTP workers in 0.6.0
+
+[Pages no longer wait for every stream](workers-errors.md).
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| `WorkersErrorsTest`, three tests of an expiry | The error must come within 2 s under load, and then stay. It had to come with the first page. | **No, by design.** One case still demands the first page. The case of 110 ms is back among them. |
+| `WorkersErrorsTest`, an outage | No page may take over 200 ms; two might. It has cases with `until_now`, resizes and no catalog. | Stricter. |
+| The known issue of pages in an outage | The script is deleted. `WorkersErrorsTest.norIfTheBacklogSpansResizes` replaces it. | Stricter, but simulated. |
+| The known issue of a worker that joined anew | Now in `AbandonedWorkTest`. | Stricter. Any error would do, and now its read must get `FENCED` and its join `CURSOR_UNSAFE`. |
+| The known issue of epochs | Now in `EpochsTest`, which pins the limit and its remedy. | It demands a higher epoch only if a worker names a minimum or outlives the restore. |
