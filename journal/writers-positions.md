@@ -8,7 +8,7 @@ The rule is that whoever wrote a lost change gets an error before its next succe
 - A Kafka producer's id held a count of recoveries, and two restores of one backup give the same count.
 
 The series of losses had a writer that outlived it, but never asked whether that was told. With that check (`Veterans`), the old code failed 32 of 150 series,
-all for Kafka. So that bug was far more common than its entry suggested. The Java bug needs two losses with just one failed write between them.
+all for Kafka. So that bug was far more common than its entry suggested. With only the Java bug put back, 13 of 150 fail.
 
 A default franz-go producer also stood still after a restore, and Java's failed 15 batches in each partition on three nodes, or 240 on 48.
 
@@ -47,14 +47,14 @@ a producer that outlives the upgrade needless errors in each partition that it t
 Unknown clients get the new code, because franz-go's name can be configured. `INVALID_RECORD` would also be final, but it says that nothing was saved.
 
 All five wrote a record every 20 ms, to a hashed and to a pinned table, on three real nodes, through a restore and then a forced recovery. Each lost 131 to 450 acknowledged
-records each time. Each one's next report was a failure, none saved a record twice or out of order, and all were writing steadily within 11 s. Only Java's and librdkafka do this in the build's tests.
+records each time. Each one's next report was a failure, none saved a record twice or out of order, and all were writing steadily within 11 s. Before, franz-go and kafkajs were still stuck after 60 s. Only Java's and librdkafka do this in the build's tests.
 
 ## One failure in place of five for each node
 
 An intake whose shard went back took its marks for lost, and refused blindly all that a producer might have had under way. A smaller count [saves batches twice](bugs/clock-ahead-saved-a-batch-twice.md).
 
 But marks are committed before any shard gets a part. They are incomplete only if some shard has a part with a higher number than the intake's log, and the intake can ask that. A backup of one moment
-never has such a part. With the real clients, a restore now fails one batch where it failed 15.
+never has such a part. On three real nodes, a restore failed 60 of sarama's sends to four partitions, and now fails 4.
 
 The blind count remains if a forced recovery loses rounds whose parts survive elsewhere, or a shard does not answer within 2.5 s. An old batch and a new one can then be the same bytes to the intake. Only a search of
 the shards' history for each batch's records could tell them apart, and that was not built. So the busy producers of `KafkaProducersTest`, which are in just that case, still give librdkafka's name.

@@ -3,6 +3,7 @@ package braid.server;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.server.Parts.Numbers;
 import braid.server.Parts.Part;
@@ -25,7 +26,7 @@ public final class PlainSessions {
     private static final long WHILE_WANTED = Long.MAX_VALUE / 2;
 
     /** A copy from before a forced recovery is refused anyway, by its deadline. */
-    private static final int ANY_RECOVERIES = Integer.MAX_VALUE;
+    private static final int ANY_RECOVERIES = Batch.ANY_RECOVERIES;
 
     private record Session(long id, long last) {}
 

@@ -47,14 +47,19 @@ final class Veterans {
 
     private final SimCluster cluster;
     private final List<Table> tables;
+    private final Table pinned;
     private final BiConsumer<String, Boolean> onAnswer;
     private final List<Veteran> all = new ArrayList<>();
     private int writes;
 
-    /** The tables must be in every backup. The listener hears each key, and whether it was acknowledged. */
+    /** To be made before the first backup, as the tables must be. The listener hears each key, and whether it was acknowledged. */
     Veterans(SimCluster cluster, List<Table> tables, BiConsumer<String, Boolean> onAnswer) {
         this.cluster = cluster;
         this.tables = tables;
+        this.pinned = cluster.remember(
+                        cluster.world.await(cluster.operator.admin().createPinnedTable("clicks", 2)))
+                .tables()
+                .get(0);
         this.onAnswer = onAnswer;
     }
 
@@ -66,7 +71,8 @@ final class Veterans {
         for (Veteran veteran : all) {
             int left = cluster.random().nextInt(7);
             while (left-- > 0) {
-                Table table = cluster.pick(tables);
+                Table table =
+                        veteran.kind == Kind.KAFKA && cluster.random().nextInt(3) == 0 ? pinned : cluster.pick(tables);
                 if (veteran.write(table, table.name() + "/" + writes++) != Outcome.SAVED
                         && cluster.random().nextBoolean()) {
                     break;
