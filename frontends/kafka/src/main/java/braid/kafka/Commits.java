@@ -344,7 +344,8 @@ final class Commits {
                         pasts.get(topic),
                         last.dropped().mayInclude(topic),
                         ticket,
-                        !record.members().isEmpty())
+                        !record.members().isEmpty(),
+                        isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
@@ -394,7 +395,8 @@ final class Commits {
             @Nullable Past past,
             boolean readADroppedFeed,
             Supplier<CompletableFuture<GroupTicket>> ticket,
-            boolean hasMembers) {
+            boolean hasMembers,
+            boolean isGuarded) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
                 .thenCompose(feed -> {
@@ -411,7 +413,9 @@ final class Commits {
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())
                                         .filter(i -> past != null
                                                 && hasMembers
-                                                && found.get(i).isFirst())
+                                                && (found.get(i).isFirst()
+                                                        || (isGuarded
+                                                                && found.get(i).offset() != NO_OFFSET)))
                                         .filter(i -> !stored.containsKey(partitions.get(i)))
                                         .mapToObj(i -> new KafkaOffset(
                                                 topic,
@@ -457,7 +461,7 @@ final class Commits {
 
     /**
      * Stores the offsets at which members are about to start. The group then depends on no clock to resume there, is
-     * told if records expire before it has read any, and shows its lag.
+     * told if records expire before it has read any, and shows its lag. The {@link SkipGuard} needs every start.
      */
     private static CompletableFuture<Void> keepStarts(Call<OffsetFetchRequestData> call, List<KafkaOffset> starts) {
         if (starts.isEmpty()) {

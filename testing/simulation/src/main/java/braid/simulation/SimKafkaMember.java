@@ -16,6 +16,7 @@ import braid.simulation.check.TeamLog;
 import braid.testing.SimHost;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ final class SimKafkaMember {
     private final String topic;
     private final SimKafkaClient client;
     private final Map<Integer, Long> ownCommits = new HashMap<>();
+    private final BitSet withoutOffset = new BitSet();
     private String coordinator = "";
     private String id = "";
     private int generation;
@@ -85,7 +87,8 @@ final class SimKafkaMember {
 
     @Override
     public String toString() {
-        return "%s of generation %d at %s with %s".formatted(host.name(), generation, coordinator, consumers);
+        return "%s (%s) of generation %d at %s with %s, and no offset in %s"
+                .formatted(host.name(), team.client(), generation, coordinator, consumers, withoutOffset);
     }
 
     private void join() {
@@ -186,6 +189,7 @@ final class SimKafkaMember {
                     for (var stored : reply.topics().get(0).partitions()) {
                         require(stored.errorCode());
                         int partition = stored.partitionIndex();
+                        withoutOffset.set(partition, stored.committedOffset() < 0);
                         long offset = Math.max(0, stored.committedOffset());
                         check(
                                 offset >= acknowledged[partition] || cluster.history.loss() != null,
@@ -236,8 +240,10 @@ final class SimKafkaMember {
         }));
     }
 
+    /** sarama must be told by its coordinator, but for a start that it has chosen itself, which only it knows. */
     private void noteRefusedFetches() {
-        if (team.client() != SARAMA && consumers.stream().anyMatch(SimKafkaConsumer::isStopped)) {
+        if (consumers.stream()
+                .anyMatch(each -> each.isStopped() && (team.client() != SARAMA || withoutOffset.get(each.partition)))) {
             team.log().onOffsetRefused(cluster.trimmableWrites());
         }
     }
@@ -264,6 +270,7 @@ final class SimKafkaMember {
                         require(reply.topics().get(0).partitions().get(i).errorCode());
                         int partition = offsets.get(i).partitionIndex();
                         ownCommits.put(partition, offsets.get(i).committedOffset());
+                        withoutOffset.clear(partition);
                         team.log().onCommitted(partition, offsets.get(i).committedOffset());
                         team.committed()[partition] = Math.max(
                                 team.committed()[partition], offsets.get(i).committedOffset());
