@@ -127,23 +127,15 @@ public final class Leaders {
         }
     }
 
-    /** Sends a request to a shard's leader, trying for a few seconds. The request must be safe to repeat. */
+    /**
+     * Sends a request to a shard's leader, trying for a few seconds. If this node reaches no replica, it looks for one that does. The
+     * request must be safe to repeat.
+     */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        return call(request, () -> {});
-    }
-
-    /** The same for a caller that has no other node to go to. If this one reaches no replica, it looks for one that does. */
-    public <R extends Message> CompletableFuture<R> callByAnyWay(ToShard<R> request) {
-        return call(request, () -> {
+        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> {
             if (of(request.shard()) == UNKNOWN) {
                 seekDetour(request.shard());
             }
-        });
-    }
-
-    private <R extends Message> CompletableFuture<R> call(ToShard<R> request, Runnable beforeAttempt) {
-        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> {
-            beforeAttempt.run();
             return callOnce(request);
         });
         openCalls++;
@@ -156,6 +148,19 @@ public final class Leaders {
     public <R extends Message> CompletableFuture<R> callOnce(ToShard<R> request) {
         int through = detourTo(request.shard());
         return through == UNKNOWN ? callDirectly(request) : callThrough(through, request);
+    }
+
+    /** The same, and if that fails while most of the shard's replicas are out of reach, has any node that answers pass it on. */
+    public <R extends Message> CompletableFuture<R> callOnceByAnyWay(ToShard<R> request) {
+        return callOnce(request).exceptionallyCompose(error -> {
+            List<Integer> others = peers.answering();
+            return Futures.cause(error) instanceof BraidException no
+                            && no.isRetryable()
+                            && !others.isEmpty()
+                            && !reachesMajority(request.shard())
+                    ? callThrough(others.get(loop.random().nextInt(others.size())), request)
+                    : CompletableFuture.failedFuture(error);
+        });
     }
 
     /** Has another node send a request to the leader. */

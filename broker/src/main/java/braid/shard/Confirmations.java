@@ -63,8 +63,8 @@ public final class Confirmations {
         Futures.whenDone(
                 context.loop(),
                 context.leaders()
-                        .callByAnyWay(new Close(shard, Stamps.NONE))
-                        .thenCompose(closed -> context.leaders().callByAnyWay(new ReadSessionStart(shard)))
+                        .call(new Close(shard, Stamps.NONE))
+                        .thenCompose(closed -> context.leaders().call(new ReadSessionStart(shard)))
                         .whenComplete((opened, failure) -> {
                             asked.remove(shard);
                             askIfDue(shard);

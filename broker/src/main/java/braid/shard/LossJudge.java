@@ -91,7 +91,7 @@ public final class LossJudge {
             Leaders leaders, Catalog catalog, int intake, long lastNumber) {
         int recoveries = catalog.recoveries().size();
         return Futures.all(IntStream.range(0, catalog.shards())
-                        .mapToObj(shard -> leaders.callByAnyWay(new ReadLastPart(shard, intake, recoveries)))
+                        .mapToObj(shard -> leaders.call(new ReadLastPart(shard, intake, recoveries)))
                         .toList())
                 .thenApply(parts -> parts.stream().anyMatch(part -> part.number() > lastNumber));
     }

@@ -52,8 +52,8 @@ final class ColdStart {
     static CompletableFuture<?> introduce(NodeContext context, int intake, int shard) {
         Put put = new Put(SENDERS + intake, Put.KEEP_FIRST, Bytes.EMPTY);
         return context.leaders()
-                .callByAnyWay(new Close(shard, Stamps.NONE))
-                .thenCompose(ready -> context.leaders().callByAnyWay(new UpdateRegisters(shard, List.of(put))));
+                .call(new Close(shard, Stamps.NONE))
+                .thenCompose(ready -> context.leaders().call(new UpdateRegisters(shard, List.of(put))));
     }
 
     /** To be called when this node begins to lead a shard. */

@@ -98,6 +98,8 @@ final class Refresher {
         if (parent.isPresent()) {
             return spreader.fetch(parent.getAsInt(), new Refresh(catalog.edition(), false));
         }
-        return context.leaders().callOnce(new Refresh(catalog.edition(), true)).thenAccept(spreader::absorb);
+        return context.leaders()
+                .callOnceByAnyWay(new Refresh(catalog.edition(), true))
+                .thenAccept(spreader::absorb);
     }
 }

@@ -107,10 +107,13 @@ class SpreadingTest {
 
     @Test
     void refreshNeverSucceedsOnTheWordOfADeposedLeader() {
+        cluster.world.network().isolate("db0");
+        assertThat(cluster.refusal(cluster.copy(0).refresh()).isRetryable()).isTrue();
+        // Through its children it can now ask the new leader.
+        cluster.world.network().heal();
         for (int node : List.of(1, 2)) {
             cluster.world.network().cut("db0", "db" + node);
         }
-        assertThat(cluster.refusal(cluster.copy(0).refresh()).isRetryable()).isTrue();
         cluster.await(cluster.connect(1).admin().createTable("orders", 10));
 
         for (int node = 0; node < NODES; node++) {
