@@ -19,9 +19,6 @@ record Comparison(int shard, long term, long keptThrough) {
     /** The cluster lacks nothing. */
     static final long ALL = Long.MAX_VALUE;
 
-    /** No node with the present history has answered. */
-    static final long UNKNOWN = -1;
-
     private static final String FILE = "left-out";
     private static final int FIELDS = 3;
 

@@ -4,6 +4,7 @@ import braid.host.Disk;
 import braid.host.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,13 +45,14 @@ final class Consent {
         return given || !shown.isEmpty();
     }
 
+    /** Returns the comparisons of the node's last stop. */
+    Collection<Comparison> shown() {
+        return shown.values();
+    }
+
     boolean covers(Comparison now) {
         Comparison then = shown.get(now.shard());
-        return given
-                && (shown.isEmpty()
-                        || (then != null
-                                && then.keptThrough() != Comparison.UNKNOWN
-                                && then.keptThrough() <= now.keptThrough()));
+        return given && (shown.isEmpty() || (then != null && then.keptThrough() <= now.keptThrough()));
     }
 
     /** Saves what a consent at the next start will be about. Yields false if there was no room. */

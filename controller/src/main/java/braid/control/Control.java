@@ -45,7 +45,7 @@ public final class Control {
         reconciler.start();
         ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
         disposer.start(editor);
-        new ShardFinder(context, shards, catalog, surveyor, disposer).start(editor);
+        new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);

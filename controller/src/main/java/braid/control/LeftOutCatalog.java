@@ -66,12 +66,13 @@ final class LeftOutCatalog {
         String streams = Words.count(feed.homes().size(), "stream");
         if (feed.isTable()) {
             Table table = feed.tables().get(0);
+            String byPrefix = table.delimiter().isEmpty() ? "" : " by prefix:" + table.delimiter();
             return "table %s (#%d): %s%s, %s"
                     .formatted(
                             table.name(),
                             table.id(),
                             Words.count(table.partitions(), "partition"),
-                            table.delimiter().isEmpty() ? "" : " by prefix:" + table.delimiter(),
+                            table.pinned() ? " by producer" : byPrefix,
                             streams);
         }
         return "feed %s: tables %s%s, %s"

@@ -187,9 +187,7 @@ public final class LeftOutFolder {
     private boolean isUncompared(StoredShard replica) {
         Comparison comparison = comparisons.get(replica.log().shard());
         return isLeftOut(replica)
-                && (comparison == null
-                        || comparison.keptThrough() == Comparison.UNKNOWN
-                        || successionOf(replica).hasEnded(comparison.term()));
+                && (comparison == null || successionOf(replica).hasEnded(comparison.term()));
     }
 
     private Succession successionOf(StoredShard replica) {

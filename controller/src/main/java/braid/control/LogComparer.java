@@ -44,9 +44,8 @@ record LogComparer(Shards shards, Peers peers) {
         return peers.call(holder, new ReadTermIds(leftOut.shard(), succession.term()))
                 .thenApply(present -> {
                     long shared = own.sharedWith(present.ids());
-                    // A log of a higher era is not set aside, and may still grow.
-                    boolean lacksNothing = succession.hasEnded(leftOut.term())
-                            && (lastChange <= shared || succession.rulesOutCommitsAfter(shared, leftOut));
+
+                    boolean lacksNothing = lastChange <= shared || succession.rulesOutCommitsAfter(shared, leftOut);
                     return new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
                 });
     }

@@ -18,6 +18,7 @@ import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
+import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -25,9 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +59,9 @@ final class ReplicaDisposer {
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
 
+    /** By shard, the era of a recovery that the cluster has no record of, and has gone on without. */
+    private final Map<Integer, Long> overruled = new HashMap<>();
+
     private final long startedMicros;
     private boolean stopping;
     private boolean asking;
@@ -84,6 +87,10 @@ final class ReplicaDisposer {
     void start(Editor editor) {
         comparer.serve(context.dispatcher());
         waits.serve(shards, editor);
+        consent.shown().stream()
+                .flatMap(each -> Stream.ofNullable(replicas.status(each.shard())))
+                .filter(this::isUnrecorded)
+                .forEach(this::markOverruled);
         replicas.onSuperseded(this::onLaterEra);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
@@ -105,19 +112,13 @@ final class ReplicaDisposer {
             replicas.setAside(
                     shard,
                     isLeftOut(replica)
-                            || isOverruled(replica)
                             || isBeingGivenUp(catalog, context.self(), replica)
                             || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
         }
     }
 
     private void look() {
-        for (ReplicaStatus replica : replicas.statuses()) {
-            if (isOverruled(replica)) {
-                stopOverruled(ShardFinder.conflict(requireNonNull(catalog.holding(replica.shard()))));
-                return;
-            }
-        }
+
         if ((consent.isOpen() || waits.isListed()) && hasRejoined()) {
             consent.end();
             waits.withdraw();
@@ -126,7 +127,7 @@ final class ReplicaDisposer {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
-                .filter(this::isUnwanted)
+                .filter(replica -> isUnwanted(replica) || isUnrecorded(replica))
                 .map(ReplicaStatus::shard)
                 .toList();
         if (due.isEmpty()) {
@@ -145,7 +146,8 @@ final class ReplicaDisposer {
         return catalog.hasBeenCurrent()
                 && (rejoining || context.loop().nowMicros() - startedMicros > LEAST_CONSENT_MICROS)
                 && replicas.statuses().stream()
-                        .noneMatch(replica -> isLeftOut(replica) || isBeingTakenOver(replica.shard()));
+                        .noneMatch(replica ->
+                                isLeftOut(replica) || isUnrecorded(replica) || isBeingTakenOver(replica.shard()));
     }
 
     /**
@@ -162,6 +164,7 @@ final class ReplicaDisposer {
                                 .toList()))
                         .thenCompose(census -> {
                             if (fresh) {
+                                findOverruled(due, census);
                                 dropMoved(due, census, wholly);
                             }
                             return Futures.all(leftOut().stream()
@@ -169,6 +172,24 @@ final class ReplicaDisposer {
                                             .toList())
                                     .thenAccept(found -> decide(stillValid(found, due), census, wholly));
                         }));
+    }
+
+    /** The {@link ShardFinder} puts an unknown era on record, unless the shard has a leader in another, or its tables' ids are in use again. */
+    private void findOverruled(List<Integer> due, Census census) {
+        for (ReplicaStatus replica : replicas.statuses()) {
+            int shard = replica.shard();
+            if (due.contains(shard)
+                    && isUnrecorded(replica)
+                    && (Ids.mayClash(catalog, replica)
+                            || presentLeader(shard, census).isPresent())) {
+                markOverruled(replica);
+                setAside();
+            }
+        }
+    }
+
+    private void markOverruled(ReplicaStatus replica) {
+        overruled.put(replica.shard(), Eras.of(replica.term()));
     }
 
     private void dropMoved(List<Integer> due, Census census, boolean wholly) {
@@ -189,21 +210,17 @@ final class ReplicaDisposer {
     /** Yields nothing while no node is seen to hold the shard's present history. */
     private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
         int shard = leftOut.shard();
-        OptionalInt holder = isUnwanted(leftOut) ? holderInLaterEra(shard, census) : OptionalInt.empty();
+        Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
             return completedFuture(Optional.empty());
         }
         if (shard != Catalog.SHARD && comparer.hasChanges(leftOut)) {
-            return compareWith(holder.getAsInt(), leftOut);
+            return comparer.compare(leftOut, successionOf(shard), holder.get())
+                    .handle((found, unanswered) -> Optional.ofNullable(found));
         }
         boolean lacking = shard == Catalog.SHARD && !onlyInOwnCatalog().isEmpty();
         return completedFuture(
                 Optional.of(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL)));
-    }
-
-    private CompletableFuture<Optional<Comparison>> compareWith(int holder, ReplicaStatus own) {
-        return comparer.compare(own, successionOf(own.shard()), holder)
-                .handle((found, unanswered) -> Optional.ofNullable(found));
     }
 
     /** A further recovery may have been heard of while the answers came. */
@@ -248,46 +265,18 @@ final class ReplicaDisposer {
             }
         }
         if (!toKeep.isEmpty() && uncompared.isEmpty() && toDiscard.isEmpty()) {
-            stopForConsent(compared, toKeep.stream().map(Comparison::shard).toList(), census);
+            stop(compared, toKeep.stream().map(Comparison::shard).toList(), census);
         }
-    }
-
-    private void stopForConsent(List<Comparison> compared, List<Integer> lacking, Census census) {
-        stopping = true;
-        stop(compared, waits.report(lacking), conflict(lacking, census));
-    }
-
-    /**
-     * Stops the node for a replica whose era ranks above the shard's present one, and which so cannot be set aside. It first compares
-     * what it can, so that the folder can be salvaged.
-     */
-    void stopOverruled(BraidException why) {
-        if (stopping) {
-            return;
-        }
-        stopping = true;
-        List<ReplicaStatus> differing = replicas.statuses().stream()
-                .filter(replica -> replica.shard() != Catalog.SHARD)
-                .filter(replica -> Eras.of(replica.term()) != Eras.of(presentTerm(replica.shard())))
-                .toList();
-        Map<Integer, Comparison> found = new TreeMap<>();
-        differing.stream()
-                .map(ReplicaStatus::shard)
-                .forEach(shard -> found.put(shard, new Comparison(shard, presentTerm(shard), Comparison.UNKNOWN)));
-        List<CompletableFuture<Void>> answers = differing.stream()
-                .flatMap(replica -> othersOf(replica.shard()).stream().map(other -> compareWith(other, replica)))
-                .map(answer -> answer.thenAccept(result -> result.ifPresent(each -> found.put(each.shard(), each))))
-                .toList();
-        var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, Futures.all(answers), List.of())
-                .thenRun(() -> stop(List.copyOf(found.values()), completedFuture(null), why));
     }
 
     /** Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. */
-    private void stop(List<Comparison> compared, CompletableFuture<?> reported, BraidException why) {
+    private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
+        stopping = true;
+        BraidException why = conflict(lacking, census);
         CompletableFuture<Boolean> saved =
                 catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
         CompletableFuture<Boolean> both =
-                CompletableFuture.allOf(saved, reported).handle((done, refusal) -> true);
+                CompletableFuture.allOf(saved, waits.report(lacking)).handle((done, refusal) -> true);
         BraidException unsaved = new BraidException(
                 why.code(),
                 why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
@@ -309,6 +298,9 @@ final class ReplicaDisposer {
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
         rejoining = true;
         Holding holding = requireNonNull(catalog.holding(shard));
+        if (isOverruled(requireNonNull(replicas.status(shard)))) {
+            replicas.removeOverruled(shard, presentTerm(shard), Members.of(holding.replicas()));
+        }
         if (holding.nodes().contains(context.self())) {
             replicas.startAnew(shard, presentTerm(shard), Members.of(holding.replicas()));
         } else {
@@ -325,18 +317,25 @@ final class ReplicaDisposer {
     }
 
     private boolean isLeftOut(ReplicaStatus replica) {
-        return isBefore(replica, presentTerm(replica.shard()));
+        return isBefore(replica, presentTerm(replica.shard())) || isOverruled(replica);
     }
 
-    /** Returns whether a replica's era, which an earlier release began, is above the shard's only by its number. */
+    /** Returns whether a replica's era is above the shard's only by its number. Up to release 0.4.0, that was a count. */
     private boolean isOverruled(ReplicaStatus replica) {
+        return isUnrecorded(replica)
+                && (overruled.getOrDefault(replica.shard(), 0L) == Eras.of(replica.term())
+                        || (Eras.isCounted(replica.term())
+                                && Succession.of(catalog, replica.shard()).term() != 0));
+    }
+
+    /** Returns whether a replica is of a recovery that ranks above all that the catalog knows of. */
+    private boolean isUnrecorded(ReplicaStatus replica) {
         int shard = replica.shard();
-        if (!Eras.isCounted(replica.term()) || isBeingTakenOver(shard)) {
-            return false;
-        }
-        long present = Succession.of(catalog, shard).term();
-        return present != 0
-                && Eras.of(replica.term()) > Eras.of(present)
+        return Eras.of(replica.term()) != 0
+                && shard != Catalog.SHARD
+                && catalog.holding(shard) != null
+                && !isBeingTakenOver(shard)
+                && Eras.of(replica.term()) > Eras.of(presentTerm(shard))
                 && !Succession.isLastCounted(catalog, shard, replica.term());
     }
 
@@ -414,14 +413,24 @@ final class ReplicaDisposer {
     }
 
     /** Returns a node with the shard's present log. Without a leader, most of the others must have it: they may need this node's vote. */
-    private OptionalInt holderInLaterEra(int shard, Census census) {
-        long era = Eras.of(presentTerm(shard));
-        ReplicaStatus leader = census.leaderOf(shard);
-        if (leader != null) {
-            return Eras.of(leader.term()) == era ? OptionalInt.of(leader.leader()) : OptionalInt.empty();
-        }
+    private Optional<Integer> presentHolder(int shard, Census census) {
         List<Integer> holders = holdersOf(shard, census);
-        return 2 * holders.size() > othersOf(shard).size() ? OptionalInt.of(holders.get(0)) : OptionalInt.empty();
+        return presentLeader(shard, census)
+                .or(() -> holders.stream()
+                        .filter(any -> 2 * holders.size() > othersOf(shard).size())
+                        .findFirst());
+    }
+
+    private Optional<Integer> presentLeader(int shard, Census census) {
+        return catalog.replicasOf(shard).stream()
+                .filter(node -> {
+                    ReplicaStatus other = census.replica(node, shard);
+                    return other != null
+                            && other.role() == Role.LEADER
+                            && other.inTouch()
+                            && Eras.of(other.term()) == Eras.of(presentTerm(shard));
+                })
+                .findFirst();
     }
 
     private List<Integer> othersOf(int shard) {

@@ -10,10 +10,7 @@ import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
 import braid.control.RecoveryProtocol.Found;
 import braid.link.Futures;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Stamps;
-import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
@@ -39,11 +36,10 @@ final class ShardFinder {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
-    private final ReplicaDisposer disposer;
+
     private boolean reporting;
 
-    ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, ReplicaDisposer disposer) {
-        this.disposer = disposer;
+    ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
@@ -121,10 +117,7 @@ final class ShardFinder {
                     } else if (Succession.isLastCounted(catalog, shard, found.term())
                             && Succession.of(catalog, shard).lacks(found.term())) {
                         return context.leaders().callOnce(found).thenRun(() -> {});
-                    } else if (Ids.mayClash(catalog, own)
-                            || (other != null && Eras.of(other.term()) < Eras.of(found.term()))) {
-                        disposer.stopOverruled(conflict(found.instead()));
-                    } else if (other == null && !mayBeAbandoned(found, census)) {
+                    } else if (other == null && !Ids.mayClash(catalog, own) && !mayBeAbandoned(found, census)) {
                         return context.leaders().callOnce(found).thenRun(() -> {});
                     }
                     return completedFuture(null);
@@ -144,15 +137,6 @@ final class ShardFinder {
                     return !census.isUp(node)
                             || (replica != null && Succession.isLastCounted(catalog, shard, replica.term()));
                 });
-    }
-
-    static BraidException conflict(Holding named) {
-        return new BraidException(
-                ErrorCode.CONFLICT,
-                ("This node has a history of %s from a forced recovery that the cluster has no record of, and nodes %s have"
-                                + " gone on with another. Both may have acknowledged writes, and this node's is kept."
-                                + " 'braid node salvage FOLDER' gets them out. To give them up, give the node an empty data folder.")
-                        .formatted(Words.shards(List.of(named.shard())), named.replicas()));
     }
 
     private void record(Draft draft, Found found) {

@@ -41,11 +41,6 @@ public final class Eras {
         return ((of(countedTerm) ^ node) & ((1 << COUNTED_NODE_BITS) - 1)) == 0;
     }
 
-    /** Returns a time by which the era of a dated term had begun, going by its survivor's clock. */
-    public static long begunByMillis(long term) {
-        return ((of(term) >>> NODE_BITS) + 1 + ORIGIN_SECONDS) * 1000;
-    }
-
     static long firstTermAfter(long term, int node, long wallMicros) {
         long now = Math.max(FIRST_SECOND, Math.min(LAST_SECOND, wallMicros / 1_000_000 - ORIGIN_SECONDS));
         long second = Math.max(now, (of(term) >>> NODE_BITS) + 1);

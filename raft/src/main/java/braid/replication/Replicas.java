@@ -14,6 +14,7 @@ import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
+import braid.raft.Tombstone;
 import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
@@ -203,6 +204,14 @@ public final class Replicas {
     public void startAnew(int shard, long term, Members members) {
         remove(shard);
         absences.create(shard, HardState.blank(term, false, members));
+    }
+
+    /** Deletes this node's replica of an era that the shard has not followed. Unlike {@link #remove}, that leaves no trace of its terms. */
+    public void removeOverruled(int shard, long presentTerm, Members members) {
+        HostedReplica replica = requireNonNull(byShard.remove(shard));
+        all = List.copyOf(byShard.values());
+        replica.remove();
+        absences.bury(shard, Tombstone.empty(presentTerm, members), replica::onRemovalSaved);
     }
 
     /** Keeps a replica's data but lets it take no part in its shard, or ends that. It does not outlast a restart. */

@@ -50,7 +50,7 @@ class SalvageCommandTest {
             assertThat(shell.run("node", "salvage", cluster.dataDir(2)).succeeded())
                     .contains("has nothing");
 
-            shell.run("table", "create", "clicks", "--partitions", 4, "--streams", 2)
+            shell.run("table", "create", "clicks", "--partitions", 2, "--partition-by", "producer")
                     .succeeded();
             shell.run("feed", "create", "both", "--tables", "orders,clicks").succeeded();
             shell.run("cluster", "set", "--retention", "30d").succeeded();
@@ -75,12 +75,12 @@ class SalvageCommandTest {
             Path data = cluster.dataDir(0);
             assertThat(shell.run("node", "salvage", data).succeeded())
                     .contains(
-                            "table clicks (#2): 4 partitions, 2 streams",
+                            "table clicks (#2): 2 partitions by producer, 2 streams",
                             "feed both: tables [orders, clicks]",
                             "setting retention = 30d");
             shell.run("node", "salvage", data, "--table", "order").failedWith(ErrorCode.NOT_FOUND, "'order'");
             shell.run("node", "salvage", data, "--shards", 99).failedWith(ErrorCode.INVALID_ARGUMENT, "no shard 99");
-            shell.run("table", "create", "clicks", "--partitions", 4, "--streams", 2)
+            shell.run("table", "create", "clicks", "--partitions", 2, "--partition-by", "producer")
                     .succeeded();
             for (String table : tables) {
                 Path file = folder.resolve(table + ".jsonl");
@@ -135,7 +135,7 @@ class SalvageCommandTest {
                 byte[] key = i % 3 == 0 ? null : new byte[i % 3 - 1];
                 var record = new ProducerRecord<>(
                         topic,
-                        key == null ? Integer.valueOf(i % 2) : null,
+                        (key == null || topic.equals("clicks")) ? Integer.valueOf(i % 2) : null,
                         1_000L + i,
                         key,
                         i % 4 == 0 ? null : ("v" + i).getBytes(UTF_8));

@@ -57,6 +57,8 @@ public final class Campaign {
             Simulation.Result result = Simulation.run(seed, story);
             if (seed % SEEDS_PER_SERIES == 0) {
                 LossSeries.run(seed, story);
+            } else if (seed % SEEDS_PER_SERIES == 1) {
+                RivalHistories.run(seed, story);
             }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {

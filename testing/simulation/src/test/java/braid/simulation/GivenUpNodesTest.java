@@ -88,6 +88,7 @@ final class GivenUpNodesTest extends Story {
 
     private List<Throwable> writeAfterARecoveryThatIsDatedAhead() {
         start(3, 2, 20, 1);
+        pass(1); // The third replica gets the feed a little later.
         node(2).host.kill();
         pass(11);
         List<SimNode> givenUp = List.of(node(0), node(1));

@@ -1,0 +1,40 @@
+# Keeping and salvaging what a forced recovery loses
+
+## The problem
+
+A node that a forced recovery had left out deleted its replicas if their last change seemed older than the recovery. Clocks decided that. Three expected-to-fail tests showed
+acknowledged writes deleted under wrong clocks, and a fourth showed a node stopping though it had lost nothing. Each earlier patch had added a clock reading or a saved lag.
+And with right clocks the node still deleted the only copy of the writes that the recovery had lost, seconds after it came back.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Stop unless the last change is at or below the safe point | Safe, but not built. It stops for the tail that the survivor kept beyond its safe point, and a salvage would print that tail again. |
+| Record the kept log's last term and stamp in the catalog | Not built. It is exact for one recovery from a log of the same term. History files have no terms, so it cannot place the fork after a deposed leader, or between two recoveries that knew nothing of each other. |
+| Ask a replica of the present history for its terms' random ids | **Chosen.** Cursors already rely on these ids. The last id in both logs gives the exact fork, after any number of recoveries. |
+
+The node saves the forks in the file `left-out` before it stops, so the salvage needs no cluster. Without that file it refuses to guess. Logs of release 0.3.0 have no ids, so nothing
+of them counts as shared.
+
+One case needs no consent though the logs differ: a later leader had committed other entries in their place before the recovery, so they were never acknowledged.
+
+## What was not obvious
+
+- **A consent was too wide.** It lasted for the life of the process, and covered shards that were recovered after the operator had looked. It now covers what the node had stopped for, and ends when the node has rejoined.
+- **A table's id can mean two tables.** A recovered catalog reuses the id of a table that only left-out logs have. Naming changes by the present catalog would load salaries into a newsletter. Each recovery now
+  records its highest table, and later ids are named only by the folder's own replica of the catalog, or else by number.
+- **A lost table loses changes in shards that were never left out.** The salvage prints such a table whole, from any replica.
+- **`go-back` had no job left.** After a recovery from the left-out logs, their siblings compare equal and rejoin. A recovery of the catalog is refused while it would drop anything.
+- **JSON lost bytes.** An object of headers cannot hold their order across names, or a null value. `put` now also takes pairs.
+
+## The wrong guess
+
+Replicas whose era ranks above the cluster's, as after two recoveries under wrong clocks, first kept their old path: the leader's node stopped, and was to get an empty folder.
+The new random run, `RivalHistories`, did not heal in 6 of 50 runs. Followers of such an era never stopped, and emptying two folders took the majority of shards that had no quarrel.
+Such replicas are now left out like any other, and leave a tombstone without their high term. Then 160 of 160 runs passed. With the comparison taken out, 19 of 20 failed for a deleted write.
+
+## The price
+
+After a recovery that lost anything, even a write that was never acknowledged, a returning node needs an operator. It stops as a whole, since all its shards share one journal. So sound shards
+lose that copy too, and two such nodes can stop one. The alert is critical for that reason.
