@@ -37,19 +37,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void theFirstNodeOfAStoppedClusterGetsReady() {
-        start(3, 2, 20, 1);
-        cluster.nodes.forEach(node -> node.host.kill());
-
-        node(0).restart();
-        pass(30);
-
-        assertThat(world.await(node(0).node().monitor().readiness()).reasons())
-                .as(SYMPTOM)
-                .isEmpty();
-    }
-
-    @ExpectedToFail
     void anIdleCursorResumesAfterAnyNumberOfDroppedHandOffs() {
         start(
                 new Plan(3, 2, keeping(Duration.ofSeconds(10)), Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0)),
