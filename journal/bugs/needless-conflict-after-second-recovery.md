@@ -9,4 +9,4 @@ that the next survivor is not certain of looks later than that recovery.
 
 **Not fixed.** Taking the day off is right only while the stamps still lead by all of it, and too much would discard a change that really is later. No sure rule was found.
 
-**Test.** `needless-conflict-after-second-recovery.py`, which is expected to fail.
+**Test.** The stop is now [the rule](../salvage.md), since the node has an acknowledged setting. `ConsentTest` pins it.

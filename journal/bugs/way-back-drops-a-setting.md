@@ -10,4 +10,4 @@ worked again once all were accepted. The command had said that only the other si
 **Not fixed.** Refusing, [as for a table](way-back-deleted-a-table.md), would leave no way back to those writes for the sake of a setting. Merging two catalogs would be a new mechanism.
 Tokens are suspended and nothing is trimmed until the operator acts, and the manual says what to repeat.
 
-**Test.** `way-back-drops-a-setting.py`, which is expected to fail.
+**Test.** `go-back` [is gone](../salvage.md), and such a recovery is refused. `WayBackTest` checks that.
