@@ -9,3 +9,5 @@ others have come, and nothing says when that is. Keeping batches whole needs the
 partitions. That is the order which Braid promises. The manual promises none between keys, and Streams' stateful operations are refused at their start.
 
 **Test.** `streams-drops-backfilled-records`, which is expected to fail.
+
+**Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.

@@ -25,3 +25,5 @@ behind those bytes. In the tester's case that hit 3 producers and cost 4,370 rec
 majority, they took every place and shut out all Kafka clients. They now get half the places, and further ones are read at once and can be evicted, as before the fix. The tester's case then served its other clients.
 
 **Test.** `LeftoversTest`, and `LingeringTest` for the count of places.
+
+**Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.

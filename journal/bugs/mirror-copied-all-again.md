@@ -15,3 +15,5 @@ And a restart is refused, not made possible: that needs compaction, a new featur
 **Cost.** A mirror from Braid that has turned off or moved its offset syncs must also turn off the heartbeats towards Braid. The error says so.
 
 **Tests.** `MirrorMakerTest.intoBraidItStopsRatherThanCopyAgainOnceRetentionHasTakenItsProgress`, without checkpoints. The known issue `mirror-that-keeps-names-copies-again` shows what is open.
+
+**Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.

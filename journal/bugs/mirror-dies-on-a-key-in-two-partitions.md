@@ -24,3 +24,5 @@ Braid has one log for each key, and `KeyOrder` refuses what would misorder it. A
 | A table that keeps its producers' partitions | It would work, but is a new kind of table, without the order by key on which moves and resizes rest. |
 
 **Test.** `KeyOrderTest` for the error, and the known issue `mirror-dies-on-a-key-in-two-partitions`.
+
+**Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.

@@ -24,3 +24,5 @@ producer, stored before the record is. These were reasoned about, and not built:
 **Cost.** A producer that moves keys, and whose timestamps do not rise from one partition to the next, can be refused though its order was sound.
 
 **Test.** `KeyOrderTest`, and the known issue `spread-key-unnoticed-after-restart`.
+
+**Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.
