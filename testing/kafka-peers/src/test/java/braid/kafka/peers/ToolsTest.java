@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** The programs behind {@code kafka-topics}, {@code kafka-console-consumer} and {@code kafka-consumer-groups}. */
@@ -12,12 +16,18 @@ class ToolsTest extends Peers {
     private static final String GROUPS = "consumer.group.ConsumerGroupCommand";
 
     @Test
-    void kafkasToolsManageTopicsAndGroups() throws IOException {
+    void kafkasToolsManageTopicsAndGroups() throws Exception {
         run("TopicCommand", "--create --topic orders --partitions 1");
-        assertThat(run("TopicCommand", "--describe")).containsPattern("Topic: orders.*PartitionCount: 1");
+        assertThat(run("TopicCommand", "--describe"))
+                .containsPattern("Topic: orders.*PartitionCount: 1.*ReplicationFactor: 3");
 
-        for (String value : new String[] {"placed", "paid", "sent"}) {
-            braid.await(braid.writer().put("orders", "order-17", value));
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", kafkaServers()),
+                new StringSerializer(),
+                new StringSerializer())) {
+            for (String value : new String[] {"placed", "paid", "sent"}) {
+                producer.send(new ProducerRecord<>("orders", "order-17", value)).get();
+            }
         }
         assertThat(run("consumer.ConsoleConsumer", "--topic orders --group billing --from-beginning --max-messages 2"))
                 .contains("placed\npaid\n");
