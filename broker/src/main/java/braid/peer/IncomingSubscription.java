@@ -125,9 +125,20 @@ public abstract class IncomingSubscription {
                     .context
                     .loop()
                     .schedule(
-                            incomingSubscriptions.context.peers().isCutOff() ? 0 : GIVE_UP_MICROS,
+                            isCutFromShard() ? 0 : GIVE_UP_MICROS,
                             () -> fail(new BraidException(ErrorCode.UNAVAILABLE, trouble)));
         }
+    }
+
+    /** Then waiting would only keep readers from another node. This node's own replica cannot serve without the others. */
+    private boolean isCutFromShard() {
+        NodeContext context = incomingSubscriptions.context;
+        List<Integer> replicas = context.catalog().replicasOf(shard);
+        return context.peers().isCutOff()
+                || (replicas.size() > 1
+                        && replicas.stream()
+                                .noneMatch(other -> other != context.self()
+                                        && context.peers().isReachable(other)));
     }
 
     /** Goes back to the first choice, which nodes that have become slow or well again may have changed. */
