@@ -99,18 +99,18 @@ final class Redater {
 
     /** Decides in the term in which it began, since a leader in between may have told the shards that nothing will come. */
     private CompletableFuture<Done> shift(Shard own, long highest, long aheadMillis) {
+        if (!needsShift(highest, aheadMillis)) {
+            return completedFuture(new Done());
+        }
         long term = own.replica().term();
         long boundary = DateNote.ceilingAbove(highest);
         long lead = leadOf(boundary, aheadMillis);
         return askAll(shard -> new SetCeiling(shard, boundary))
                 .thenCompose(set -> editor.edit(draft -> {
                     Dates dates = context.catalog().dates();
-                    // The clocks may have been set right meanwhile.
-                    boolean holds = leadOf(boundary, aheadMillis) > lead - DateCheck.LEAST_LEAD_MILLIS;
-                    if (holds
-                            && needsShift(highest, aheadMillis)
-                            && own.replica().term() == term
-                            && highest > dates.lastBoundary()) {
+                    // The clocks may have been set again at any step.
+                    boolean holds = Math.abs(leadOf(boundary, aheadMillis) - lead) < DateCheck.LEAST_LEAD_MILLIS;
+                    if (holds && own.replica().term() == term && highest > dates.lastBoundary()) {
                         LOG.warn(
                                 "All clocks have gone back. From now on stamps lead them by {}",
                                 Duration.ofMillis(lead));

@@ -9,6 +9,7 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.shard.DateProtocol.SetCeiling;
+import braid.shard.ShardProtocol.Close;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,6 +64,26 @@ final class OneTimeTest extends Story {
 
         assertThat(times()).isEqualTo(first);
         assertANewChangeIsDated(hoursAfterwards);
+    }
+
+    /** A lead that is worked out in between would be negative. */
+    @Test
+    void clocksThatLeapAheadAndBackWhileAShiftIsPreparedMisdateNothingLater() {
+        startADayAhead(3);
+        boolean[] leapt = {false};
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof Close && !leapt[0]) {
+                leapt[0] = true;
+                leaderOf(Catalog.SHARD).setClockOffset(Duration.ofDays(2));
+                world.schedule(500_000, () -> setAllClocks(0));
+            }
+            wire.accept(envelope, envelope.message() instanceof SetCeiling ? 700_000 : 0);
+        });
+        setAllClocks(0);
+        pass(6);
+
+        assertThat(leapt[0]).isTrue();
+        assertANewChangeIsDated(0);
     }
 
     @Test
