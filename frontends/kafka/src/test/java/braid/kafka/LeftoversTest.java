@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -46,8 +47,11 @@ final class LeftoversTest {
 
     @Test
     void aFloodOfProducersThatExitIsSavedWhole(@TempDir Path folder) throws IOException {
-        try (var cluster =
-                new TestCluster(folder, ClusterPlan.of(1).withJavaOptions(List.of("-Xms224m", "-Xmx256m")))) {
+        try (var cluster = new TestCluster(
+                folder,
+                ClusterPlan.of(1)
+                        .withSettings(Map.of("max.connections", "" + (PRODUCERS + 20)))
+                        .withJavaOptions(List.of("-Xms224m", "-Xmx256m")))) {
             cluster.createTable("flood", 1);
             // Each producer's requests fit into the node's socket, so its close gets there at once.
             List<byte[]> sent = IntStream.range(0, PRODUCERS)
