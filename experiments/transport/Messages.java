@@ -73,7 +73,7 @@ public final class Messages {
     private static long[] time(Pair pair, int bytes, long roundMicros, int rounds) {
         Piece piece = new Piece(1, 1, 1, bytes, Bytes.EMPTY, Bytes.of(new byte[bytes]));
         Page page = new Page(Position.endOf(1), Position.endOf(2), null, new Lineage(0, 0, 0), List.of(piece));
-        Envelope envelope = new Envelope(0, new Deliver(1, page, Dates.NONE));
+        Envelope envelope = new Envelope(0, new Deliver(1, page, Dates.NONE.shifts()));
         long sending = cpu(pair.sender);
         long receiving = cpu(pair.receiver);
         for (int round = 0; round < rounds; round++) {

@@ -182,6 +182,6 @@ final class Subscriber extends OutgoingSubscription {
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
         flows.dispatcher.onDelivered(this, page);
-        send(new Deliver(id(), page, flows.dates()), page.weight());
+        send(new Deliver(id(), page, flows.dates().shifts()), page.weight());
     }
 }

@@ -72,7 +72,7 @@ public final class Subscriptions {
         dispatcher.on(
                 Deliver.class,
                 (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> {
-                    catalog.hearOf(deliver.dates().shifts());
+                    catalog.hearOf(deliver.shifts());
                     up.onPage(deliver.page());
                 }));
         recoveries = catalog.recoveries();

@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -28,7 +29,7 @@ final class Switchboard {
         nodes.dispatcher.on(Deliver.class, (link, deliver) -> {
             Subscription subscription = byId.get(deliver.id());
             if (subscription != null) {
-                subscription.onPage(deliver.page(), deliver.dates());
+                subscription.onPage(deliver.page(), new Dates(deliver.shifts()));
             }
         });
         nodes.dispatcher.on(Ended.class, (link, ended) -> {

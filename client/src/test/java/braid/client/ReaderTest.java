@@ -66,7 +66,7 @@ class ReaderTest {
         void send(Page page) {
             position = page.to();
             credit -= page.weight();
-            link.send(new Deliver(request.id(), page, Dates.NONE));
+            link.send(new Deliver(request.id(), page, Dates.NONE.shifts()));
         }
 
         void end(ErrorCode code) {

@@ -135,21 +135,19 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     }
 
     @Tag(37)
-    public record Deliver(int id, Page page, Dates dates) implements Message {
+    public record Deliver(int id, Page page, List<Dates.Shift> shifts) implements Message {
         static final Fields<Deliver> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Deliver deliver) {
                 out.writeSigned(deliver.id);
                 Page.FIELDS.write(out, deliver.page);
-                Records.writeList(out, Dates.Shift.class, deliver.dates.shifts());
+                Records.writeList(out, Dates.Shift.class, deliver.shifts);
             }
 
             @Override
             public Deliver read(ByteReader in) {
                 return new Deliver(
-                        (int) in.readSigned(),
-                        Page.FIELDS.read(in),
-                        new Dates(Records.readList(in, Dates.Shift.class)));
+                        (int) in.readSigned(), Page.FIELDS.read(in), Records.readList(in, Dates.Shift.class));
             }
         };
 
