@@ -9,7 +9,7 @@ up to 1 s to hear from every stream, and then patched that wait three times. Out
 | --- | --- | --- |
 | A refusal that takes over 1 s | Hidden for as long as other streams have changes | Told within 2 s, simulated with 110 ms each way |
 | A resize from 1 stream to 2 | 4.3 to 5.2 s for 5,000 changes | 0.2 s |
-| A resize from 400 streams to 600 | Waits of 12 to 82 s | 0.35 s |
+| A resize from 400 streams to 600 | Waits of 12 to 82 s | 0.35, 0.35, 0.39 and 1.09 s |
 | A backlog across resizes, in an outage | Up to 2 s a page | No page over 0.8 s in 22 s |
 | The wait dropped a hand-off unseen | A final `CONFLICT` within 12 s | None in two minutes |
 | A coordinator that has not heard of a resize | `finished` with 50 of 200 changes | Not finished until the group has the streams |
@@ -46,3 +46,9 @@ vouch: they refuse to locate a feed's end by an outdated layout.
 - A hint about silent shards does not cover every stream that cannot open, such as one in the middle of a move. The choice of the hindmost streams can still wait 1 s for
   that. It then rests for 10 s.
 - A random run's team can hardly show a hidden expiry, since the writes end and the refusal then wins the race. So each run with trims ends by comparing a coordinator's word with real reads.
+
+## What is left
+
+A wide resize still costs a worker several pages when the nodes lack processor time, and each opens all streams anew. With four such clusters on four shared cores, the longest wait
+after going from 400 streams to 600 was 4.0 to 5.7 s, and that of a Java worker 0.4 to 0.9 s. The first pages after it took 0.3 to 0.6 s, and had only part of the changes.
+Holding a page for up to 0.8 s while streams keep arriving gave 3.8 to 7.1 s, and was dropped. A reader that stays open between pages is the next thing to try.
