@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
@@ -100,15 +101,19 @@ final class ShardRecovery {
                         .thenCompose(newest -> asked.containsAll(nodes()) ? completedFuture(census) : surveyNewest()));
     }
 
+    /** This node's copy may be from before it became a member. */
     private List<Integer> nodes() {
-        return catalog.members().stream().map(Schema.Member::node).toList();
+        return Stream.concat(catalog.members().stream().map(Schema.Member::node), Stream.of(context.self()))
+                .distinct()
+                .toList();
     }
 
     private SilentNodes silentIn(Census census) {
         Set<String> reached = census.reports().stream().map(Report::address).collect(toSet());
         return new SilentNodes(
                 catalog.cluster(),
-                nodes().stream()
+                catalog.members().stream()
+                        .map(Schema.Member::node)
                         .filter(node -> !census.isUp(node))
                         .map(node -> new SilentNode(node, requireNonNull(catalog.addressOf(node))))
                         .filter(node -> !reached.contains(node.address()))
