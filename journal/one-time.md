@@ -27,3 +27,5 @@ A Kafka search for a future time was to answer "none" always. With clocks that a
 **Found on the way.** A reader dated all its pages by the shifts of the last that had come, which may be from a node that knows fewer. Each page now keeps its own.
 
 **Checks.** Random runs made about one shift in eight, so a new fault swings all clocks. With that fault in every run, the old code failed 9 of 60.
+It also found a bug in the first version of the new code, in 3 of 400 runs. A lead that was worked out during another leap was negative, and an overflow then carried stamps to the end of their range.
+The lead is now checked where it is worked out. In 600 more runs, with 1,109 shifts, no check of times failed.

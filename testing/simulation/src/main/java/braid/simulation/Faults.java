@@ -47,6 +47,7 @@ final class Faults {
         MANGLED_REPLICATION,
         CLOCK_STEP,
         BAD_TIME_SOURCE,
+        SWINGING_CLOCKS,
         STALLED_DISK,
         FULL_DISK,
         FAILED_SYNC,
@@ -277,6 +278,7 @@ final class Faults {
                         () -> network.intercept(null));
             case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
             case BAD_TIME_SOURCE -> misleadClocks();
+            case SWINGING_CLOCKS -> swingClocks();
             case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
             case FULL_DISK -> until(() -> disk.fill(random.nextInt(1, 4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
@@ -355,6 +357,26 @@ final class Faults {
         Duration offset = Duration.ofMillis(random.nextLong(LONGEST_LEAP_MILLIS));
         misled.forEach(node -> setClock(node, offset));
         return () -> misled.forEach(node -> setClock(node, Duration.ZERO));
+    }
+
+    /** Sets all clocks forward and back again and again, so that shifts of the dates meet the next step and other faults. */
+    private Runnable swingClocks() {
+        boolean[] swinging = {true};
+        long reach = cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS));
+        long delay = 0;
+        for (int step = 0; step < 8; step++) {
+            Duration offset = Duration.ofMillis(random.nextLong(-reach / 4, reach));
+            world.schedule(delay, () -> {
+                if (swinging[0]) {
+                    cluster.nodes.forEach(node -> setClock(node, offset));
+                }
+            });
+            delay += random.nextLong(1L << random.nextInt(16, 22));
+        }
+        return () -> {
+            swinging[0] = false;
+            cluster.nodes.forEach(node -> setClock(node, Duration.ZERO));
+        };
     }
 
     private void setClock(SimNode node, Duration offset) {

@@ -194,6 +194,9 @@ final class SimKafkaConsumer {
         check(headers.get(own).value().text().equals(write.table().name()), "A record names another table", write);
         long sequence = Long.parseLong(headers.get(own + 2).value().text());
         reading.onRecord(offset, record.offset(), write, sequence);
+        if (cluster.history.loss() == null) {
+            cluster.times.onKafkaRecord(write, record.timestamp());
+        }
         offset = record.offset() + 1;
         onRecord.accept(write);
     }
