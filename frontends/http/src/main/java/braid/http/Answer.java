@@ -2,11 +2,13 @@ package braid.http;
 
 import braid.json.Json;
 import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.Dates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The three forms in which changes are sent: what goes around and between their {@link Excerpts}. */
 abstract sealed class Answer {
@@ -19,6 +21,7 @@ abstract sealed class Answer {
     private int unsentBytes;
     private Supplier<Dates> dates = () -> Dates.NONE;
     private long changes;
+    private @Nullable Cursor given;
 
     private Answer(Exchange exchange, Query query) {
         this.exchange = exchange;
@@ -36,6 +39,7 @@ abstract sealed class Answer {
     void add(Excerpts.Excerpt excerpt) {
         add(excerpt.text());
         changes += excerpt.changes();
+        given = excerpt.last();
     }
 
     /** Says that all up to a place has been given, and sends what a stream has gathered. */
@@ -61,6 +65,16 @@ abstract sealed class Answer {
 
     final long changes() {
         return changes;
+    }
+
+    /** Returns the last cursor of a change or of progress in the answer. The read may have come further. */
+    final @Nullable Cursor lastCursor() {
+        return given;
+    }
+
+    final Place.View progressTo(Place place) {
+        given = place.cursor();
+        return Place.at(place.cursor()).view(false, dates());
     }
 
     final int unsentBytes() {
@@ -139,7 +153,7 @@ abstract sealed class Answer {
         @Override
         void progress(Place place) throws IOException {
             if (query.progress()) {
-                add(Text.of(Json.write(Place.at(place.cursor()).view(false, dates())) + "\n"));
+                add(Text.of(Json.write(progressTo(place)) + "\n"));
             }
             send(false);
         }
@@ -172,7 +186,7 @@ abstract sealed class Answer {
         /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
         void progress(Place place) throws IOException {
-            addEvent("progress", Place.at(place.cursor()).view(false, dates()));
+            addEvent("progress", progressTo(place));
             send(false);
         }
 

@@ -1,17 +1,20 @@
 package braid.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.json.StreamFinder;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
 import braid.model.Position;
+import braid.protocol.ReadProtocol.CheckCursor;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -31,6 +34,7 @@ final class Readout {
 
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
+    private static final long CHECK_MICROS = 2_000_000;
     private static final int RESUME_AFTER_MILLIS = 1_000;
 
     private static final int PAGE_BYTES = 4 << 20;
@@ -260,9 +264,33 @@ final class Readout {
     private void onRefusal(BraidException refusal) throws IOException {
         if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
             end(false); // The refusal passes, or the next request begins with it.
+        } else if (refusal.code() == ErrorCode.CURSOR_UNSAFE && group == null) {
+            onUnsafe(refusal);
         } else {
             answer.fail(refusal);
         }
+    }
+
+    /** The read may have gone on into a lost history without giving anything. Then the client's own cursor decides. */
+    private void onUnsafe(BraidException refusal) throws IOException {
+        if (hasEnded()) {
+            return;
+        }
+        ended = true;
+        batch = null;
+        Cursor given = requireNonNullElse(answer.lastCursor(), reader.start().get(0));
+        if (given.equals(place().cursor())) {
+            answer.fail(refusal);
+            return;
+        }
+        BraidException resume = new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "A restore or a forced recovery has overtaken this read. Resume from your last cursor.");
+        CompletableFuture<BraidException> verdict = exchange.client()
+                .call(new CheckCursor(reader.feed().id(), given))
+                .handle((sound, failure) ->
+                        failure != null && Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE) ? refusal : resume);
+        exchange.when(Futures.within(loop, CHECK_MICROS, verdict, resume), answer::fail);
     }
 
     private void onEvicted() throws IOException {
