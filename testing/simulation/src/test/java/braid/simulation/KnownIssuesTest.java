@@ -23,20 +23,6 @@ import java.util.stream.IntStream;
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
     @ExpectedToFail
-    void aNodeThatReturnsStandsInForOneThatHasJustFailed() {
-        start(3, 2, 20, 1);
-        node(2).host.crash();
-        pass(11);
-        node(1).host.crash();
-        node(2).restart();
-
-        CompletableFuture<?> write = cluster.operator.writer().put("orders", "key", "value");
-        pass(20);
-
-        assertThat(write).as(SYMPTOM).isCompleted();
-    }
-
-    @ExpectedToFail
     void anIdleCursorResumesAfterAnyNumberOfDroppedHandOffs() {
         start(
                 new Plan(3, 2, keeping(Duration.ofSeconds(10)), Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0)),

@@ -1,0 +1,42 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.simulation.check.Write;
+import org.junit.jupiter.api.Test;
+
+/** Two nodes are up, but cannot show that they have all that was committed. The shard waits for the third, and loses nothing. */
+final class TwoFailuresTest extends Story {
+    @Test
+    void aNodeThatCrashesRightAfterAnothersDeathMayHaveAnOldDisk() {
+        start(3, 2, 20, 1);
+        Write before = save(keyIn(0));
+        node(2).host.crash();
+        node(1).host.crash();
+        node(1).restart();
+
+        assertWritesWaitFor(node(2), before);
+    }
+
+    @Test
+    void aNodeThatWasAbsentCannotStandInForOneThatHasJustFailed() {
+        start(3, 2, 20, 1);
+        node(2).host.crash();
+        pass(11);
+        Write before = save(keyIn(0));
+        node(1).host.crash();
+        node(2).restart();
+
+        assertWritesWaitFor(node(1), before);
+    }
+
+    private void assertWritesWaitFor(SimNode third, Write before) {
+        Write waiting = new SimWriter(cluster).write(orders, keyIn(0), "later");
+        pass(20);
+        assertThat(waiting.isAcknowledged()).isFalse();
+
+        third.restart();
+        await(waiting::isAcknowledged);
+        assertThat(readToEnd(reader(0)).changes).containsExactly(before, waiting);
+    }
+}
