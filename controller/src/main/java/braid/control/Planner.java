@@ -207,9 +207,11 @@ final class Planner {
                 && inZoneOf(taker, staying) <= inZoneOf(giver, staying);
     }
 
+    /** Only such a shard moves to even out the load. One that lacks copies would give up a copy that it needs. */
     private boolean isSettled(Holding holding) {
         return holding.shard() != Catalog.SHARD
                 && !holding.isMoving()
+                && holding.replicas().size() >= ReplicaSets.COPIES
                 && isLed.test(holding.shard())
                 && holding.replicas().stream().allMatch(node -> isServing(node) && isFit.test(node));
     }

@@ -104,6 +104,23 @@ class PlacementTest {
         assertThat(moves).isNotEmpty().allMatch(holding -> holding.shard() >= 6);
     }
 
+    @Test
+    void shardThatLacksCopiesGivesUpNoneToEvenOutTheLoad() {
+        // After a recovery from node 1, node 0 came back first. Node 2 is busy receiving, so repairs wait for it.
+        IntStream.range(0, 3).forEach(node -> join(node, "z" + node));
+        IntStream.range(0, 2)
+                .forEach(shard -> holdings.put(shard, new Holding(shard, List.of(1, 0), List.of(1, 0, 2))));
+        holdings.put(2, Holding.at(2, List.of(1, 0)));
+        IntStream.range(3, 12).forEach(shard -> holdings.put(shard, Holding.at(shard, List.of(1))));
+
+        assertThat(plan()).allMatch(holding -> holding.wanted().containsAll(holding.replicas()));
+
+        holdings.replaceAll((shard, holding) -> Holding.at(shard, holding.wanted()));
+        settle();
+        assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == 3);
+        assertThat(copied).isEqualTo(1 + 9 * 2);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void anyComingAndGoingEndsWithThreeZonesEvenLoadAndFewPeers(long seed) {
