@@ -19,6 +19,18 @@ record Doubt(int batches, long throughMillis, boolean byOwnClock) {
         return batches > 0 && (timestamp <= throughMillis || (byOwnClock && timestamp > nowMillis + SKEW_MILLIS));
     }
 
+    /**
+     * Extends the doubt to the batch whose refusal tells of a loss. A new epoch does not prove that the refusal arrived, since
+     * librdkafka takes one in all partitions after an error in any. It then sends that batch's records again.
+     */
+    Doubt including(ProducerBatch refused) {
+        long timestamp = Traces.firstTimestampOf(refused);
+        return timestamp <= 0
+                ? this
+                : new Doubt(
+                        Math.max(batches, Producers.RECENT_BATCHES), Math.max(throughMillis, timestamp), byOwnClock);
+    }
+
     Doubt afterARefusal() {
         return new Doubt(batches - 1, throughMillis, byOwnClock);
     }

@@ -274,7 +274,7 @@ final class Producers {
             if (mayHaveLost) {
                 // Its mark may be lost with its records here, or it may never write again to the partition that lost
                 // some.
-                throw fence(key, batch, 1, Doubt.NONE, now);
+                throw fence(key, batch, 1, Doubt.NONE.including(batch), now);
             }
             return new Mark(
                     batch.producer(),
@@ -291,12 +291,8 @@ final class Producers {
             throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
         }
         if (isAfter(lostChanges, stored)) {
-            throw fence(
-                    key,
-                    batch,
-                    mark.fences,
-                    mark.fences > 0 ? mark.doubt() : mark.traces().doubt(),
-                    now);
+            Doubt doubt = mark.fences > 0 ? mark.doubt() : mark.traces().doubt();
+            throw fence(key, batch, mark.fences, doubt.including(batch), now);
         }
         return mark;
     }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How often writers that can keep no position are told of a loss, and how they go on. */
 final class ToldWritersTest extends Story {
@@ -35,6 +37,37 @@ final class ToldWritersTest extends Story {
         assertThat(produce(2, 0, "new", 4)).isNull();
 
         assertThat(values()).containsExactly("unanswered", "new");
+    }
+
+    /** After an error in any partition, librdkafka takes a new epoch in all, and numbers their unanswered batches anew. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProducerIsToldThoughItTookANewEpochWithoutGettingTheRefusal(boolean backupHasItsMark) {
+        startProducer();
+        int sequence = 0;
+        if (backupHasItsMark) {
+            assertThat(produce(0, sequence++, "kept", 1)).isNull();
+        }
+        var backup = backUp();
+        assertThat(produce(0, sequence++, "lost", 2)).isNull();
+        restore(backup, Duration.ZERO);
+
+        assertThat(produce(0, sequence, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(1, 0, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(2, 0, "new", 4)).isNull();
+    }
+
+    @Test
+    void aProgramThatSendsARefusedRecordAgainWithItsTimestampGetsItSaved() {
+        startProducer();
+        restore(backUp(), Duration.ZERO);
+
+        for (int epoch = 0; epoch < 6; epoch++) {
+            assertThat(produce(epoch, 0, "again", 1)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        }
+        assertThat(produce(6, 0, "again", 1)).isNull();
+
+        assertThat(values()).containsExactly("again");
     }
 
     /** kafkajs does so, and it dates its retries anew. */
