@@ -50,6 +50,9 @@ public final class CatalogCopy implements Catalog {
     /** Stands for the first of the configured founders, so that a node can call them before it knows who they are. */
     public static final int FIRST_SEED = 1 << 30;
 
+    /** So many names fit a greeting. */
+    private static final int ENDED_HISTORIES = 16;
+
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
@@ -122,6 +125,12 @@ public final class CatalogCopy implements Catalog {
     /** Returns whether an operator has named a restore of which the catalog has no record yet. */
     public boolean hasNamedRestore() {
         return cluster() != 0 && !historyName.equals(branch.name());
+    }
+
+    /** Returns the names of the last few histories before this folder's, once the restore that began it is on record. */
+    public List<String> endedHistories() {
+        int present = branch.names().size() - 1;
+        return hasNamedRestore() ? List.of() : branch.names().subList(Math.max(0, present - ENDED_HISTORIES), present);
     }
 
     public Branch branch() {

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * An operator's permission to delete what only this node has. It is an empty file, and counts for one start. If the node has stopped
- * for want of it, it covers only the {@link Comparison}s of that stop, which are what the operator could salvage.
+ * An operator's permission to delete what only this node has. It is an empty file, and counts for one start. It covers only the
+ * {@link Comparison}s for which the node has stopped, which are what the operator could salvage.
  */
 final class Consent {
     static final String FILE = "accept-recovery";
@@ -50,9 +50,10 @@ final class Consent {
         return shown.values();
     }
 
-    boolean covers(Comparison now) {
+    /** A node whose disk is full could not save what it had stopped for, and may get room only by giving that up. */
+    boolean covers(Comparison now, boolean diskFull) {
         Comparison then = shown.get(now.shard());
-        return given && (shown.isEmpty() || (then != null && then.keptThrough() <= now.keptThrough()));
+        return given && (shown.isEmpty() ? diskFull : then != null && then.keptThrough() <= now.keptThrough());
     }
 
     /** Saves what a consent at the next start will be about. Yields false if there was no room. */

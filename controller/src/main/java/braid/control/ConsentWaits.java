@@ -54,8 +54,12 @@ public final class ConsentWaits {
     /** Returns how many of the cluster's members wait. */
     static long count(Catalog catalog) {
         return catalog.all(KIND, "").stream()
-                .filter(wait -> catalog.members().stream().anyMatch(member -> member.node() == wait.node))
+                .filter(wait -> isMember(catalog, wait.node))
                 .count();
+    }
+
+    private static boolean isMember(Catalog catalog, int node) {
+        return catalog.members().stream().anyMatch(member -> member.node() == node);
     }
 
     void serve(Shards shards, Editor editor) {
@@ -66,7 +70,7 @@ public final class ConsentWaits {
                     Wait listed = of(catalog, report.node());
                     if (wait.shards.isEmpty() && listed != null) {
                         draft.remove(KIND, wait.node);
-                    } else if (!wait.shards.isEmpty() && !wait.equals(listed)) {
+                    } else if (!wait.shards.isEmpty() && !wait.equals(listed) && isMember(catalog, wait.node)) {
                         draft.put(KIND, wait.node, wait);
                     }
                 }));

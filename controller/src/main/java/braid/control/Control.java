@@ -30,7 +30,8 @@ public final class Control {
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
         health = new Health(context, catalog, surveyor, founding);
-        Joiner joiner = new Joiner(context, catalog, spreader, founders);
+        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
+        Joiner joiner = new Joiner(context, catalog, spreader, founders, disposer::stopAsRefused);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
         new HistoryCheck(context.self(), catalog, context.peers().links(), founders::onOtherHistory).start();
@@ -43,7 +44,6 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
         disposer.start(editor);
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();

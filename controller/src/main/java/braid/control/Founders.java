@@ -11,7 +11,9 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.replication.Replicas;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Settles which cluster this node is of, with the founders that its file lists.
  *
  * <p>A founder with an empty disk joins the cluster of any node that calls it. A node that has a catalog stops if most
- * founders are of another cluster or history.
+ * founders are of another cluster or history. But a restore that is on record outranks the count: one founder of its history
+ * stops the nodes of those that it has ended, and no number of these stops that founder's side.
  */
 final class Founders {
     /** A node that misses this one dials it within this time, even if an attempt from before the start must fail first. */
@@ -39,6 +42,9 @@ final class Founders {
     private final Set<Integer> answering = new TreeSet<>();
     private final Set<Integer> friendly = new TreeSet<>();
     private final Set<Integer> foreign = new TreeSet<>();
+    /** By founder, its last greeting if that was from another history. */
+    private final Map<Integer, Hello> parted = new HashMap<>();
+
     private boolean listened;
     private boolean folderInDoubt;
     private boolean mayBeLeftOut;
@@ -118,8 +124,11 @@ final class Founders {
     }
 
     /** Asks the founders anew which history is the cluster's, since this node may have run on through a restore. */
-    void onOtherHistory(String name) {
-        otherHistory = name;
+    void onOtherHistory(Link link, Hello other) {
+        otherHistory = other.history();
+        IntStream.range(0, count())
+                .filter(founder -> link.isDialledAt(addresses.get(founder)))
+                .forEach(founder -> parted.put(founder, other));
         if (!askingAgain) {
             askingAgain = true;
             // Other calls keep failing too, and each failure keeps a founder from being dialled for a moment.
@@ -175,6 +184,7 @@ final class Founders {
 
     private void onGreeted(int founder, Card other) {
         foreign.remove(founder);
+        parted.remove(founder);
         friendly.add(founder);
         answering.add(founder);
         folderInDoubt &= !isMost(friendly.size());
@@ -193,9 +203,41 @@ final class Founders {
     /** One founder with a foreign disk must not stop the nodes that meet it, so it takes most of them. */
     private void onForeign(int founder) {
         foreign.add(founder);
-        if (isMost(foreign.size())) {
-            context.loop().fail(new BraidException(ErrorCode.WRONG_CLUSTER, foreignFolder()));
+        friendly.remove(founder);
+        Hello other = parted.get(founder);
+        List<String> ended = foreign.stream()
+                .filter(this::isOfEndedHistory)
+                .map(addresses::get)
+                .toList();
+        boolean hasFounder = !friendly.isEmpty()
+                || addresses.contains(Card.of(context.config()).address());
+        if (other != null && other.endedHistories().contains(catalog.historyName())) {
+            stop(endedFolder(founder, other.history()));
+        } else if (isMost(foreign.size() - (hasFounder ? ended.size() : 0))) {
+            stop(ended.isEmpty() ? foreignFolder() : endedFounders(ended));
         }
+    }
+
+    private boolean isOfEndedHistory(int founder) {
+        Hello other = parted.get(founder);
+        return other != null && catalog.endedHistories().contains(other.history());
+    }
+
+    private void stop(String why) {
+        context.loop().fail(new BraidException(ErrorCode.WRONG_CLUSTER, why));
+    }
+
+    private String endedFolder(int founder, String successor) {
+        return ("This data folder is of history '%s', which a restore has ended: the founder %s is of '%s'. The folder is kept."
+                        + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
+                        + " give its folders a new name with 'braid node restore'.")
+                .formatted(catalog.historyName(), addresses.get(founder), successor);
+    }
+
+    private String endedFounders(List<String> ended) {
+        return ("The founders %s run on folders that the restore to history '%s' has given up. Keep this folder. Give them"
+                        + " empty ones, or list other nodes in 'cluster.founders', and start this node again.")
+                .formatted(ended, catalog.historyName());
     }
 
     private String foreignFolder() {

@@ -2,12 +2,13 @@ package braid.control;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryName;
+import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Refuses the links of nodes whose data is of another {@linkplain HistoryName history}. A restored cluster uses the
@@ -17,11 +18,11 @@ final class HistoryCheck {
     private final int self;
     private final CatalogCopy catalog;
     private final Links links;
-    private final Consumer<String> onOther;
+    private final BiConsumer<Link, Hello> onOther;
     private String reviewedAs;
 
-    /** {@code onOther} is given the name of each other history that is met. */
-    HistoryCheck(int self, CatalogCopy catalog, Links links, Consumer<String> onOther) {
+    /** {@code onOther} is given each greeting from another history. */
+    HistoryCheck(int self, CatalogCopy catalog, Links links, BiConsumer<Link, Hello> onOther) {
         this.self = self;
         this.catalog = catalog;
         this.links = links;
@@ -30,11 +31,11 @@ final class HistoryCheck {
     }
 
     void start() {
-        links.checkGreetings((link, other) -> check(other));
+        links.checkGreetings(this::check);
         catalog.onChange(this::reviewIfRenamed);
     }
 
-    private void check(Hello other) {
+    private void check(Link link, Hello other) {
         String own = catalog.historyName();
         if (other.node() == LinkProtocol.CLIENT || other.history().equals(HistoryName.NONE)) {
             return;
@@ -43,7 +44,7 @@ final class HistoryCheck {
             catalog.adoptHistory(other.history());
             reviewIfRenamed();
         } else if (!own.equals(other.history()) && !catalog.branch().renames(other.node(), other.history())) {
-            onOther.accept(other.history());
+            onOther.accept(link, other);
             if (own.equals(other.formerHistory())) {
                 return; // The other knows whether this node is among those renamed, and refuses it if not.
             }

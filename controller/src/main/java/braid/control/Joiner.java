@@ -7,9 +7,11 @@ import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ final class Joiner {
     private final Spreader spreader;
     private final Card card;
     private final Founders founders;
+    private final Consumer<BraidException> onRefused;
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
@@ -39,7 +42,14 @@ final class Joiner {
     private long joinedHistory;
     private boolean trying;
 
-    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders) {
+    /** {@code onRefused} must stop the node, which the cluster will not have. */
+    Joiner(
+            NodeContext context,
+            CatalogCopy catalog,
+            Spreader spreader,
+            Founders founders,
+            Consumer<BraidException> onRefused) {
+        this.onRefused = onRefused;
         this.context = context;
         this.catalog = catalog;
         this.spreader = spreader;
@@ -94,7 +104,7 @@ final class Joiner {
         attempts++;
         Futures.whenDone(context.loop(), attempt.thenCompose(met -> join()), done -> onRecorded(), refusal -> {
             if (refusal.code() == ErrorCode.CONFLICT) {
-                context.loop().fail(refusal);
+                onRefused.accept(refusal);
             } else {
                 context.loop().schedule(pauseMicros + scatterMicros(), this::attempt);
                 if (!founders.isListening()) {

@@ -97,6 +97,23 @@ final class ReplicaDisposer {
         setAside();
     }
 
+    /** Stops a node that may not join. One that was removed first compares its left-out replicas, or they could never be salvaged. */
+    void stopAsRefused(BraidException refusal) {
+        var unused = catalog.refresh()
+                .thenCompose(fresh -> {
+                    List<Integer> due =
+                            leftOut().stream().map(ReplicaStatus::shard).toList();
+                    return catalog.wasRemoved(context.self()) && !due.isEmpty()
+                            ? dispose(due, !replicas.isDiskFull()).thenRun(() -> {})
+                            : completedFuture(null);
+                })
+                .whenComplete((compared, unanswered) -> {
+                    if (!stopping) {
+                        context.loop().fail(refusal);
+                    }
+                });
+    }
+
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
     private void onLaterEra(int shard, int node, long term) {
         if (Eras.of(term) > Eras.of(heard.getOrDefault(shard, 0L))) {
@@ -245,7 +262,7 @@ final class ReplicaDisposer {
             return;
         }
         List<Comparison> toKeep = compared.stream()
-                .filter(each -> each.isLacking() && !consent.covers(each))
+                .filter(each -> each.isLacking() && !consent.covers(each, replicas.isDiskFull()))
                 .toList();
         List<ReplicaStatus> uncompared = replicas.statuses().stream()
                 .filter(replica -> isLeftOut(replica)
@@ -256,7 +273,8 @@ final class ReplicaDisposer {
         boolean keepsAll =
                 !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
         List<Comparison> toDiscard = compared.stream()
-                .filter(each -> each.isLacking() ? consent.covers(each) : !keepsAll)
+                .filter(each -> each.isLacking() ? consent.covers(each, replicas.isDiskFull()) : !keepsAll)
+                .filter(each -> isWholeElsewhere(each.shard(), census))
                 .toList();
         for (Comparison each : toDiscard) {
             makeRoom(each.shard());
@@ -446,6 +464,12 @@ final class ReplicaDisposer {
                     return other != null && Eras.of(other.lastTerm()) == Eras.of(presentTerm(shard));
                 })
                 .toList();
+    }
+
+    /** If the present log's history is damaged on all its nodes, a left-out replica may have the last sound copy of what they share. */
+    private boolean isWholeElsewhere(int shard, Census census) {
+        return Stream.concat(presentLeader(shard, census).stream(), holdersOf(shard, census).stream())
+                .anyMatch(node -> !census.lacksHistory(node, shard));
     }
 
     private boolean isHeldWithout(ReplicaStatus stray, Census census) {

@@ -70,7 +70,8 @@ public final class Node {
                         Forks.of(catalog),
                         Forks.standingOf(catalog),
                         catalog.historyName(),
-                        catalog.branch().formerName()));
+                        catalog.branch().formerName(),
+                        catalog.endedHistories()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =

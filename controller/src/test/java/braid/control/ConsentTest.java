@@ -9,6 +9,7 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.shard.Command;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node that a forced recovery has left out asks for consent, and what a consent covers. */
 class ConsentTest {
@@ -57,6 +60,64 @@ class ConsentTest {
 
         StoppedNodes.await(cluster, 1, 2);
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("second")));
+    }
+
+    @Test
+    void aFileThatWasLeftBeforeTheNodeHadStoppedIsNone() {
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"db1:7400", "db1:7500"})
+    void aNodeThatWasRemovedMeanwhileCanBeSalvaged(String address) {
+        writeWithoutNodeZero("lost");
+        var admin = cluster.connect(0).admin();
+        cluster.await(ForcedRecovery.ofAll(admin));
+        cluster.start(3);
+        cluster.start(4);
+        cluster.runFor(10_000);
+        cluster.await(admin.remove(1));
+        cluster.awaitStatus(status -> status.nodes().size() == 4);
+
+        cluster.start(cluster.config(1, address, cluster.founders()));
+
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+        assertThat(ConsentWaits.of(cluster.copy(0), 1)).isNull();
+        StoppedNodes.giveUp(cluster, 1);
+        cluster.runFor(5_000);
+        assertThat(cluster.refusals.get("db1")).hasMessageContaining("was removed");
+    }
+
+    @Test
+    void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
+        cluster.writeNoise("orders", 500);
+        var disk = cluster.host(0).disk();
+        int leader = cluster.node(0).shards().get(0).replica().leader();
+        cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
+        cluster.runFor(5_000);
+        String file = disk.list("history.0.").get(0);
+        Bytes onlySoundCopy = cluster.readFile(1, file);
+        cluster.kill(0, 1, 2);
+        cluster.host(0).restart();
+        cluster.host(0).disk().delete(file);
+        cluster.start(0);
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.runFor(30_000);
+
+        assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
+        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
     }
 
     @Test

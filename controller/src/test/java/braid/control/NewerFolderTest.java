@@ -155,6 +155,30 @@ class NewerFolderTest {
         assertRestored();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void foundersOnNewerFoldersStopThoughTheyAreMost(boolean beforeTheRestoredOne) {
+        changeCatalog();
+        cluster.kill(0, 1, 2, 3);
+        cluster.host(0).disk().copyIn(backup.get(0));
+        cluster.nameRestore("second", 0);
+        start(0);
+        cluster.await(ForcedRecovery.ofAll(admin));
+        List<String> keys = cluster.write("orders", "since", 10);
+        cluster.await(cluster.copy(0).save());
+
+        if (beforeTheRestoredOne) {
+            cluster.kill(0);
+            start(1, 2);
+            start(0);
+        } else {
+            start(1, 2);
+        }
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
     private void changeCatalog() {
         cluster.await(admin.resize("orders", 8));
         cluster.await(admin.createTable("lost", 48, "", 1));

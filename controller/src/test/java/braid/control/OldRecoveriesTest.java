@@ -130,12 +130,12 @@ class OldRecoveriesTest {
     @Test
     void givenUpNodesFollowTheRecoveryAtAnOperatorsWord() throws IOException {
         load("once", 3);
-        for (int node : List.of(1, 2)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
-        }
+        start(1, 2);
+        cluster.runFor(2_000);
+        writeThrough(1);
 
-        start(0, 1, 2);
+        start(0);
+        StoppedNodes.giveUp(cluster, 1, 2);
         cluster.runFor(10_000);
         cluster.awaitStatus(ClusterStatus::healthy);
 

@@ -80,6 +80,11 @@ public final class Link {
         return dialled;
     }
 
+    /** Returns whether this side has dialled the other at an address. */
+    public boolean isDialledAt(String address) {
+        return dialled && name.equals(address);
+    }
+
     /** Returns the other side's greeting, or null before it arrives. Handlers always find it set. */
     public @Nullable Hello remote() {
         return remote;

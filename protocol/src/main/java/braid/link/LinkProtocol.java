@@ -28,6 +28,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param standing with those, which of two nodes stays if their catalogs cannot be reconciled: the higher
      * @param history the name of the history that the sender's data is of; empty from a client or an empty node
      * @param formerHistory the name that some nodes of that history may still have, or empty
+     * @param endedHistories the names of the last histories that recorded restores have ended on the way to the sender's
      */
     @Tag(1)
     public record Hello(
@@ -41,10 +42,11 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             List<Integer> forks,
             int standing,
             String history,
-            String formerHistory)
+            String formerHistory,
+            List<String> endedHistories)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "");
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of());
         }
 
         public static Hello ofNode(
@@ -54,7 +56,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                 List<Integer> forks,
                 int standing,
                 String history,
-                String formerHistory) {
+                String formerHistory,
+                List<String> endedHistories) {
             return new Hello(
                     VERSION,
                     OLDEST_VERSION,
@@ -66,7 +69,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     forks,
                     standing,
                     history,
-                    formerHistory);
+                    formerHistory,
+                    endedHistories);
         }
 
         public static Hello of(long cluster, int node, String token) {
@@ -85,7 +89,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     forks,
                     standing,
                     history,
-                    formerHistory);
+                    formerHistory,
+                    endedHistories);
         }
 
         /** Leaves out the token. */
