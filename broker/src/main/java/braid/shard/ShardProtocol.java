@@ -102,9 +102,17 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(65)
     public record Earliest(int shard, PartitionSet partitions) implements ToShard<Stamped> {}
 
-    /** Asks for a stamp after which no change of some partitions is past retention, or will be trimmed in the next few seconds. */
+    /**
+     * Asks for a stamp after which no change of some partitions is past retention, or will be trimmed in the next few seconds.
+     *
+     * @param reader unless 0, the answer is remembered under this number for {@link GivenEarliest}
+     */
     @Tag(380)
-    public record LastingEarliest(int shard, PartitionSet partitions) implements ToShard<GivenUp> {}
+    public record LastingEarliest(int shard, PartitionSet partitions, long reader) implements ToShard<GivenUp> {}
+
+    /** Asks up to which stamp changes are trimmed, or may have been passed over by a reader's {@link LastingEarliest}. */
+    @Tag(600)
+    public record GivenEarliest(int shard, PartitionSet partitions, long reader) implements ToShard<Stamped> {}
 
     /** Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size. */
     @Tag(381)

@@ -27,6 +27,7 @@ import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
@@ -104,7 +105,9 @@ final class Offsets {
     private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
         CompletableFuture<Point> found = switch (request.goal()) {
-            case EARLIEST -> lastingEarliest();
+            case EARLIEST -> lastingEarliest(request.given());
+            case GIVEN_EARLIEST ->
+                atHighest((shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given())));
             case FIRST_KEPT -> earliestUnlessAt(request.given());
             case LATEST -> latest();
             case RECENT -> recent();
@@ -150,9 +153,9 @@ final class Offsets {
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */
-    private CompletableFuture<Point> lastingEarliest() {
+    private CompletableFuture<Point> lastingEarliest(long reader) {
         Map<Integer, GivenUp> given = new TreeMap<>();
-        return each((shard, set) -> leaders.call(new LastingEarliest(shard, set))
+        return each((shard, set) -> leaders.call(new LastingEarliest(shard, set, reader))
                         .thenApply(answer -> {
                             given.put(shard, answer);
                             return answer.through();

@@ -6,11 +6,13 @@ import braid.link.Futures;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.Stamps;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
@@ -53,6 +55,7 @@ final class Retention {
     private final Growth growth;
     private final TrimNotes notes;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
+    private final Map<Integer, GivenStarts> givenStarts = new TreeMap<>();
 
     Retention(NodeContext context, Shards shards, Cleaner cleaner) {
         this.cleaner = cleaner;
@@ -68,6 +71,7 @@ final class Retention {
 
     void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
+        givenStarts.keySet().removeIf(id -> shards.get(id) == null);
         List<Shard> all = shards.all();
         if (all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
             shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
@@ -83,6 +87,7 @@ final class Retention {
             ledgerOf(shard).watchOpenFile(shard);
             Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
+                givenStartsOf(shard); // Notes when its term began.
                 onWish(context.self(), wish);
                 tellFullReplicasOfTrims(shard);
                 continue;
@@ -151,8 +156,36 @@ final class Retention {
         CompletableFuture<Long> promised = ledger.promise(shard);
         long lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
         return promised.thenCompose(doomed -> earliest(shard, request.partitions(), doomed))
+                .thenCompose(through -> remember(shard, request, through).thenApply(noted -> through))
                 .thenApply(through ->
                         new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
+    }
+
+    /** Of a reader that this leader does not remember, it must assume that it knows the present start. */
+    CompletableFuture<Stamped> givenEarliest(Shard shard, GivenEarliest request) {
+        Long given = givenStartsOf(shard).of(request.reader(), request.partitions());
+        return given != null
+                ? shard.logs()
+                        .earliest(request.partitions())
+                        .thenApply(trimmed -> new Stamped(Math.max(trimmed, given)))
+                : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
+                        .thenApply(present -> new Stamped(present.through()));
+    }
+
+    /** If the start passes over kept changes, an entry proves that no newer leader remembers an earlier one for the reader. */
+    private CompletableFuture<?> remember(Shard shard, LastingEarliest request, long through) {
+        if (request.reader() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        givenStartsOf(shard)
+                .note(
+                        request.reader(),
+                        request.partitions(),
+                        through,
+                        context.loop().nowMicros());
+        return through > shard.logs().history().trimmedThrough()
+                ? shard.close(Stamps.NONE)
+                : CompletableFuture.completedFuture(null);
     }
 
     private static CompletableFuture<Long> earliest(Shard shard, PartitionSet partitions, long doomed) {
@@ -236,6 +269,16 @@ final class Retention {
     /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */
     private @Nullable ClusterSettings settings() {
         return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
+    }
+
+    private GivenStarts givenStartsOf(Shard shard) {
+        long term = shard.replica().term();
+        GivenStarts starts = givenStarts.get(shard.id());
+        if (starts == null || starts.term() != term) {
+            starts = new GivenStarts(term, context.loop().nowMicros());
+            givenStarts.put(shard.id(), starts);
+        }
+        return starts;
     }
 
     private Ledger ledgerOf(Shard shard) {

@@ -8,6 +8,7 @@ import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.FixStart;
+import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
@@ -53,6 +54,7 @@ public final class Upkeep implements Shards.Fetcher {
                 Earliest.class,
                 (shard, request) -> shard.logs().earliest(request.partitions()).thenApply(Stamped::new));
         shards.serve(LastingEarliest.class, retention::lastingEarliest);
+        shards.serve(GivenEarliest.class, retention::givenEarliest);
         shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));

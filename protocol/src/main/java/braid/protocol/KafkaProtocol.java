@@ -74,7 +74,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public record Broker(int node, String address) implements Message {}
 
     public enum Goal {
-        /** The first change from which nothing has been trimmed, or will be in the next few seconds. */
+        /**
+         * The first change from which nothing has been trimmed, or will be in the next few seconds. A number other than 0 may be
+         * given, which names the reader for {@link #GIVEN_EARLIEST}.
+         */
         EARLIEST,
         /**
          * After every write acknowledged before the request, and before every write sent after the reply. A Kafka
@@ -94,7 +97,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** Like {@link #TIME}, but for a millisecond that was taken from a stamp, which may lead the clocks. */
         STAMP_TIME,
         /** The first change from which nothing has been trimmed, or {@link Offset#NONE} if that is still at the given stamp. */
-        FIRST_KEPT
+        FIRST_KEPT,
+        /** The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader may have got. */
+        GIVEN_EARLIEST
     }
 
     /** Looks for a point in a stream of a feed's first layout. */

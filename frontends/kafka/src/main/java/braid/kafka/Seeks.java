@@ -63,8 +63,9 @@ final class Seeks {
 
     private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
             Call<?> call, Feed feed, int stream, long which) {
+        long reader = which == EARLIEST_TIMESTAMP && SkipGuard.isNeededFor(call) ? SkipGuard.readerOf(call) : 0;
         return call.caller()
-                .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, 0)
+                .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {
                     if (which == EARLIEST_TIMESTAMP && edge.changes() > 0) {
                         MirrorProgress.requireNoneIn(feed.name());

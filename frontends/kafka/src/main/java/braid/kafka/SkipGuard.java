@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * Stops the members of a group that would skip records by themselves. sarama and kafka-go compare their offset with a
  * partition's ends and move it between them without a word, so the refusal of a fetch never reaches them. Their group's
  * offsets are therefore checked when they ask for them, before a commit replaces them, and now and then in between.
+ *
+ * <p>The beginning that a client is given passes over records that are soon to be trimmed. A member that is about to ask for it
+ * must not be before it. One that is running may read on until the trim, unless it has asked again.
  */
 final class SkipGuard {
     private SkipGuard() {}
@@ -39,6 +43,12 @@ final class SkipGuard {
                 && protocols.stream().noneMatch(each -> each.name().equals("RoundRobinAssigner"));
     }
 
+    /** Returns the number, never 0, under which shards remember the beginnings that they have given to clients of this id. */
+    static long readerOf(Call<?> call) {
+        return (1L << Integer.SIZE)
+                | Integer.toUnsignedLong(call.head().clientId().hashCode());
+    }
+
     /** Returns an offset as it lies between the partition's ends, or refuses it as a fetch would. An outage leaves it to later checks. */
     static CompletableFuture<Long> checkStart(Caller caller, Feed feed, int partition, long offset) {
         if (offset == StartOffsets.NO_OFFSET || partition < 0 || partition >= Topics.partitionsOf(feed)) {
@@ -50,7 +60,8 @@ final class SkipGuard {
                 () -> caller.offset(feed, partition, Goal.LATEST, offset).thenCompose(end -> {
                     String fault = Numbering.of(end).faultOf(offset, end.changes());
                     return fault.isEmpty()
-                            ? requireKept(caller, feed, partition, offset)
+                            ? caller.offset(feed, partition, Goal.EARLIEST, 0)
+                                    .thenApply(first -> requireNotBefore(first, offset))
                             : Futures.refused(ErrorCode.CURSOR_FOREIGN, fault);
                 }),
                 () -> completedFuture(offset));
@@ -59,13 +70,12 @@ final class SkipGuard {
     /** Returns whether any of a group's offsets can no longer be read from, and logs why. Fails if that is not known. */
     static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, List<KafkaOffset> offsets) {
         return Futures.all(offsets.stream()
-                        .map(offset -> Refusals.orElse(
-                                requireKept(call.caller(), offset).thenApply(kept -> false), why -> {
-                                    if (why.isRetryable()) {
-                                        throw why;
-                                    }
-                                    return reportIfGone(call, group, offset.feed(), offset.stream(), why);
-                                }))
+                        .map(offset -> Refusals.orElse(requireKept(call, offset).thenApply(kept -> false), why -> {
+                            if (why.isRetryable()) {
+                                throw why;
+                            }
+                            return reportIfGone(call, group, offset.feed(), offset.stream(), why);
+                        }))
                         .toList())
                 .thenApply(gone -> gone.contains(true));
     }
@@ -82,7 +92,8 @@ final class SkipGuard {
         return isGone;
     }
 
-    private static CompletableFuture<Long> requireKept(Caller caller, KafkaOffset stored) {
+    private static CompletableFuture<Long> requireKept(Call<?> call, KafkaOffset stored) {
+        Caller caller = call.caller();
         int partition = stored.stream();
         return caller.topic(stored.feed(), partition)
                 .thenCompose(feed -> feed.identity() != stored.identity() || stored.offset() < 0
@@ -90,21 +101,20 @@ final class SkipGuard {
                         : caller.outages.either(
                                 feed,
                                 partition,
-                                () -> requireKept(caller, feed, partition, stored.offset()),
+                                () -> caller.offset(feed, partition, Goal.GIVEN_EARLIEST, readerOf(call))
+                                        .thenApply(first -> requireNotBefore(first, stored.offset())),
                                 Outages::refusal));
     }
 
-    private static CompletableFuture<Long> requireKept(Caller caller, Feed feed, int partition, long offset) {
-        return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
-            Numbering numbering = Numbering.of(first);
-            long position = numbering.positionOf(offset);
-            if (position < first.changes()) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_EXPIRED,
-                        "Offset %d has passed retention; the oldest kept is %d."
-                                .formatted(offset, numbering.offsetAt(first.changes())));
-            }
-            return numbering.offsetAt(position);
-        });
+    private static long requireNotBefore(Offset first, long offset) {
+        Numbering numbering = Numbering.of(first);
+        long position = numbering.positionOf(offset);
+        if (position < first.changes()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Offset %d has passed retention; the oldest kept is %d."
+                            .formatted(offset, numbering.offsetAt(first.changes())));
+        }
+        return numbering.offsetAt(position);
     }
 }
