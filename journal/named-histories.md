@@ -52,3 +52,18 @@ epoch's time with a restore's, and the clock in the catalog's branch number, whi
 
 Every run checks that no node has a cluster id before the command, and that none ever has a second. A series of losses restores files or blocks, named or announced, first starts
 nodes on empty or newer folders, and brings a newer folder back later. What can be read afterwards must be what could at the backup.
+
+## When most founders have newer folders
+
+A restore is often made because hosts are dead, and dead hosts come back. With one backup restored and recovered, two founders returned on their old folders. They were most founders,
+so the restored node stopped, and its message advised an empty folder. That would have deleted every write since the restore. With `data.snapshots` it took no slip at all: a forced recovery
+then needs an announcement, which renames only the survivor.
+
+| Option | Outcome |
+| --- | --- |
+| Only a better message | The history that was given up is still the one that runs. |
+| The restored side ignores its ancestors | Both sides run, and both can take writes. |
+| **Greetings list the histories that a recorded restore has ended** | Chosen. A node stops if a founder that it has dialled itself lists its name. The other side runs on only if it has a founder to say that. |
+
+A drill that dials the live nodes still stops nothing. The price is that a drill's folder, started at a live founder's address, stops the live nodes until it is taken away.
+The rule goes by the saved copy of the catalog, so a node that is killed between the record and that save falls back on the count.

@@ -38,3 +38,15 @@ Such replicas are now left out like any other, and leave a tombstone without the
 
 After a recovery that lost anything, even a write that was never acknowledged, a returning node needs an operator. It stops as a whole, since all its shards share one journal. So sound shards
 lose that copy too, and two such nodes can stop one. The alert is critical for that reason.
+
+## What a second reader found
+
+Each was found by reading, and then shown by a test. The first two were also shown on real processes.
+
+| Order of events | What happened | Now |
+| --- | --- | --- |
+| `accept-recovery` is made in the folder of a running node, as by a command sent to all hosts. Later that node dies and is left out. | With no `left-out` file the consent covered everything. The node deleted 30 acknowledged writes, and never stopped. | A consent covers only saved comparisons. The exception is a full disk, which cannot save them. |
+| The operator removes the dead nodes after the recovery. One returns. | It stopped as removed before it had compared, and asked for an empty folder. The salvage asked for another start. | It compares first. |
+| The survivor has lost a history file. A node returns with an equal log. | Equal ids were taken for equal data, so the last sound copy of the file went. | It stays set aside while no present replica is whole. Repairs do not use it, since its files can differ after the fork. Damage that nobody has found yet is not covered. |
+
+`OldRecoveriesTest.givenUpNodesFollowTheRecoveryAtAnOperatorsWord` gave its consent to nodes that had nothing to give up. They now write first, and must stop.
