@@ -27,6 +27,10 @@ import org.junit.jupiter.api.Test;
 class MemoryTest {
     private static final long SMALL_HEAP = 16 << 20;
     private static final int MANY = 1000;
+    private static final int AT_ONCE = 50;
+
+    /** How many groups fit the small heap. */
+    private static final long ROOM = 352;
 
     private final Rig rig = new Rig(1, 48);
     private final braid.client.Groups groups = rig.client.groups();
@@ -39,12 +43,19 @@ class MemoryTest {
         rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 16 MiB", create("late"));
 
         assertGoesOn("g0");
-        // A node has room for 352. Nodes pass that by the groups of which they have yet to hear from each other.
+        // Nodes pass the room by the groups of which they have yet to hear from each other.
         rig.world.await(groups.list()).stream()
-                .limit(made - 351)
+                .limit(made - ROOM + 1)
                 .forEach(group -> rig.world.await(groups.drop(group.name())));
         rig.runFor(2000);
         rig.world.await(create("late"));
+    }
+
+    @Test
+    void nodesThatHaveHeardFromEachOtherPassTheRoomOnlyByTheGroupsThatComeAtOnce() {
+        restartWith(SMALL_HEAP);
+
+        assertThat(fill(() -> rig.runFor(500))).isBetween(ROOM, ROOM + AT_ONCE);
     }
 
     @Test
@@ -181,11 +192,16 @@ class MemoryTest {
 
     /** Asks for many groups, fifty at once, and returns how many were made. */
     private long fill() {
+        return fill(() -> {});
+    }
+
+    private long fill(Runnable betweenRounds) {
         long made = 0;
-        for (int first = 0; first < MANY; first += 50) {
-            made += IntStream.range(first, first + 50).mapToObj(number -> create("g" + number)).toList().stream()
+        for (int first = 0; first < MANY; first += AT_ONCE) {
+            made += IntStream.range(first, first + AT_ONCE).mapToObj(number -> create("g" + number)).toList().stream()
                     .filter(this::isAdmitted)
                     .count();
+            betweenRounds.run();
         }
         return made;
     }

@@ -34,7 +34,11 @@ class TableTest {
         for (int round = 0; round < 500; round++) {
             int shards = random.nextInt(1, 100);
             int streams = random.nextInt(1, 300);
-            Table one = tableOf(shards, shards * streams + random.nextInt(100), streams);
+            int leastMultiple = IntStream.iterate(streams, n -> n + streams)
+                    .filter(n -> n % shards == 0)
+                    .findFirst()
+                    .orElseThrow();
+            Table one = tableOf(shards, leastMultiple + random.nextInt(3), streams);
             Table other = tableOf(shards, random.nextInt(shards, 30_000), 1);
             assertSameStreams(one, other, Layout.first(random.nextInt(1, shards + 1), shards));
         }

@@ -159,15 +159,14 @@ final class SimHttp {
                 Bytes.utf8(change.required("key").asText()),
                 value.isNull() ? null : Bytes.utf8(value.asText()),
                 ofChange);
+        long millis = Instant.parse(change.required("time").asText()).toEpochMilli();
         boolean agrees = change.required("table").asText().equals(write.table().name())
                 && change.required("op").asText().equals(value.isNull() ? "delete" : "put")
                 && change.required("partition").asInt() == PartitionIds.partition(position.partition())
-                && change.required("sequence").asLong() == position.sequence();
+                && change.required("sequence").asLong() == position.sequence()
+                && cluster.datings().stream().anyMatch(dates -> dates.millisOf(position.stamp()) == millis);
         check(agrees, "A change disagrees with its cursor", change);
-        cluster.times.onShown(
-                write,
-                position.stamp(),
-                Instant.parse(change.required("time").asText()).toEpochMilli());
+        cluster.times.onShown(write, position.stamp(), millis);
         return write;
     }
 

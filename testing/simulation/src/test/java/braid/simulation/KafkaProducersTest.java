@@ -18,6 +18,7 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.SimKafkaProducer.Library;
 import braid.simulation.check.Write;
 import braid.testing.SimDisk;
 import braid.testing.World;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of idempotent Kafka producers when a cluster loses or forgets what it knew of them. */
@@ -382,10 +384,22 @@ class KafkaProducersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,0,true", "2,0,false", "3,1,true", "4,1,false", "5,1,true", "6,0,true"})
-    void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(long seed, int shard, boolean deposedLeaderSurvives) {
+    @CsvSource({
+        "1,0,true,LIBRDKAFKA",
+        "2,0,false,LIBRDKAFKA",
+        "3,1,true,LIBRDKAFKA",
+        "4,1,false,LIBRDKAFKA",
+        "5,1,true,LIBRDKAFKA",
+        "6,0,true,LIBRDKAFKA",
+        "1,0,true,JAVA",
+        "2,0,false,JAVA",
+        "3,1,true,JAVA",
+        "6,0,true,JAVA"
+    })
+    void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(
+            long seed, int shard, boolean deposedLeaderSurvives, Library library) {
         start(seed, 6);
-        List<SimKafkaProducer> producers = List.of(tolerantProducer(), tolerantProducer());
+        List<SimKafkaProducer> producers = List.of(tolerantProducer(library), tolerantProducer(library));
         keepWriting(producers, 300);
         SimNode survivor = deposedLeaderSurvives ? cluster.leaderOf(shard).orElseThrow() : followerOf(shard);
         List<SimNode> peers = new ArrayList<>(cluster.replicasOf(shard));
@@ -409,14 +423,15 @@ class KafkaProducersTest {
         }
     }
 
-    @Test
-    void producerIsToldOfARestoreThatNobodyAnnouncedAndGoesOn() {
+    @ParameterizedTest
+    @EnumSource(names = {"LIBRDKAFKA", "JAVA"})
+    void producerIsToldOfARestoreThatNobodyAnnouncedAndGoesOn(Library library) {
         start(1, 3);
-        SimKafkaProducer older = tolerantProducer();
+        SimKafkaProducer older = tolerantProducer(library);
         keepWriting(List.of(older), 100);
         world.runUntil(older::isDone);
         List<SimDisk.Image> backup = backUp(cluster.nodes);
-        SimKafkaProducer younger = tolerantProducer();
+        SimKafkaProducer younger = tolerantProducer(library);
         keepWriting(List.of(older, younger), 100);
         world.runUntil(() -> older.isDone() && younger.isDone());
         restore(cluster.nodes, backup);
@@ -463,8 +478,9 @@ class KafkaProducersTest {
         assertThat(saved).isCompleted();
     }
 
-    @Test
-    void intakeWhoseCopyIsOlderThanTheOtherShardsNeverCallsABatchSavedThatTheyRefuse() {
+    @ParameterizedTest
+    @EnumSource(names = {"LIBRDKAFKA", "JAVA"})
+    void intakeWhoseCopyIsOlderThanTheOtherShardsNeverCallsABatchSavedThatTheyRefuse(Library library) {
         start(1, 6);
         long producer = newProducer();
         assertThat(produce(1, producer, 0, "kept")).isEmpty();
@@ -475,7 +491,7 @@ class KafkaProducersTest {
         }
         restore(intake, backup);
 
-        SimKafkaProducer later = tolerantProducer();
+        SimKafkaProducer later = tolerantProducer(library);
         assertWritesGoOn(later);
         assertThat(read())
                 .map(Change::value)
@@ -557,9 +573,8 @@ class KafkaProducersTest {
         awaitHealth();
     }
 
-    /** It has five batches under way in all, and says so by its name. */
-    private SimKafkaProducer tolerantProducer() {
-        return new SimKafkaProducer(cluster, true, SimKafkaProducer.Library.LIBRDKAFKA)
+    private SimKafkaProducer tolerantProducer(Library library) {
+        return new SimKafkaProducer(cluster, true, library)
                 .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
     }
 

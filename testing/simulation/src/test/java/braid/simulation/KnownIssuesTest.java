@@ -3,10 +3,12 @@ package braid.simulation;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.ReadOptions;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
@@ -85,6 +87,25 @@ class KnownIssuesTest extends Story {
         pass(15);
 
         assertThat(saved).as(SYMPTOM).isCompleted();
+    }
+
+    @ExpectedToFail
+    void aPlainKafkaBatchUnderWhichADiskFillsIsSavedWholeOrNotAtAll() {
+        start(6, 2, 20, 1);
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, envelope.message() instanceof Room && !from.equals(to) ? 800_000 : 0));
+        var answer = new SimKafkaClient(cluster, cluster.newHost("producer"))
+                .producePlainly("orders", List.of(keyIn(0), keyIn(1)));
+        world.runFor(100_000);
+        cluster.votersOf(1).forEach(node -> node.host.disk().fill(0));
+        network.intercept(null);
+        world.await(answer);
+        cluster.votersOf(1).forEach(node -> node.host.disk().makeRoom());
+        pass(5);
+
+        assertThat(read(ReadOptions.feed("changes").untilNow()).size())
+                .as(SYMPTOM)
+                .isIn(0, 2);
     }
 
     @ExpectedToFail

@@ -109,6 +109,33 @@ final class OneTimeTest extends Story {
         network.intercept(null);
     }
 
+    /** Their own shard loses nothing, but takes the recovered catalog's dates for its own. */
+    @ExpectedToFail
+    void changesKeepTheirTimesThoughARecoveryOfTheCatalogLosesTheShift() {
+        startADayAhead(6);
+        assertThat(cluster.replicasOf(SHARDS - 1)).containsExactlyInAnyOrder(node(3), node(4), node(5));
+        node(0).host.kill();
+        pass(11);
+        setAllClocks(0);
+        await(this::isShiftRecorded);
+        pass(1);
+        Instant acknowledged = world.await(cluster.operator.writer().put("orders", keyIn(SHARDS - 1), "later"))
+                .time();
+        cluster.nodes.forEach(node -> node.host.kill());
+        node(0).restart();
+        pass(4);
+        BraidClient operator = cluster.client(cluster.newHost("admin"));
+        world.await(ForcedRecovery.ofShard(operator.admin(), Catalog.SHARD));
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitHealth();
+
+        assertThat(timesThrough(operator))
+                .hasSize(SHARDS + 1)
+                .last()
+                .as(ExpectedToFail.SYMPTOM)
+                .isEqualTo(acknowledged);
+    }
+
     private void startADayAhead(int nodes) {
         start(nodes, SHARDS, 60, 1);
         setAllClocks(24);

@@ -122,6 +122,7 @@ final class WorkersErrorsTest extends Story {
         pass(1);
         down.forEach(node -> network.delay(node.name(), Duration.ofMillis(15)));
 
+        assertThat(SimHttp.errorIn(worker.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         assertExpiryIsToldWithinTwoSeconds(read);
     }
 
