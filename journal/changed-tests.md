@@ -224,3 +224,48 @@ of a reader that asked for that layout.
 | The known issue of pages in an outage | The script is deleted. `WorkersErrorsTest.norIfTheBacklogSpansResizes` replaces it. | Stricter, but simulated. |
 | The known issue of a worker that joined anew | Now in `AbandonedWorkTest`. | Stricter. Any error would do, and now its read must get `FENCED` and its join `CURSOR_UNSAFE`. |
 | The known issue of epochs | Now in `EpochsTest`, which pins the limit and its remedy. | It demands a higher epoch only if a worker names a minimum or outlives the restore. |
+
+## Review of 0.6.0
+
+A model that wrote none of these changes read the diff of every changed or deleted test, checker and script. It ran an earlier form only where a row says so.
+Changes that are not listed are mechanical or stricter.
+
+| Test or check | Verdict |
+| --- | --- |
+| `TableTest`, feeds of whole shards | **Looser by design:** even streams need a common multiple of shards and streams as partitions. **Tightened** from their product to the least such multiple. |
+| `TopicDoctorTest` | **Weaker by design:** a feed of seven streams no longer matches a new table of seven. The doctor must now name it. |
+| `KafkaStartsTest` | Stricter in an outage, where an offset beyond the end was given out. An old release's offset now pins a limit. |
+| The simulation's sarama without an offset | No looser. The excuse needs a trim or a loss, and such runs had no Kafka group. |
+| The simulation's earliest offset after a loss | As strict. It ignores the era, and still demands position 0. |
+| The simulation's times over HTTP | Stricter, but a time no longer had to follow from its stamp. **Restored** beside the new check. |
+| The simulation's databases | **Needlessly looser.** Every worker named a minimum epoch, which would hide epochs that fall without a restore. |
+| `SpreadingTest` | As strict. A deposed leader can now ask through others, so its refusal needs a full cut. |
+| `GivenUpNodesTest`, `UnfinishedTakeoverTest` | As strict. Run without their new steps, each fails in its set-up: the survivor lacks the feed, or has no safe point. |
+| `TwoHistoriesTest`, `WayBackTest`, `LostFactsTest` | Stricter on data, since the salvage must be exact. **Weaker by design** in that nodes no longer rejoin unasked. Two tests went with the files that they were about. |
+| `AddedNodeTest`, `NewerFolderTest`, `RestoreTest`, `SoleCopyTest`, `MovedFolderTest` | The same: a newer folder always stops, and a restore needs a command. |
+| `LostBatchesTest` | Stricter. The loss is told one batch earlier. |
+| `EpochsTest`, `KafkaLimitsTest` | They pin limits that were expected failures. The scripts with real kafkajs and a real spread key are gone, so nothing shows if a client changes. |
+| `WorkersErrorsTest`, expiries | **Looser by design.** Run, five cases get the error with their second to fifth page, within 1.25 s. **Restored** for a stream that was down, which gets it with the first. |
+| `WideRetriesTest` | Stricter. It demands the first stamp, and still no guessed number. |
+| `CutFollowersTest` | **Looser by 2 s,** but it was wrong: its wait for health took no time. Run, status is right 36 ms after the cut ends. |
+| The groups' `MemoryTest` | **Looser.** It had allowed about 60 groups too many, and then any number. **Restored** in a second test, with a bound of 50, for nodes that have heard from each other. A faster burst can pass the limit by more. |
+| `LingeringTest` | **Another trade:** exited producers lose nothing, but can keep new clients out. |
+| Twelve other scripts of known issues | Each has an ordinary successor. Those for `acks=0`, Streams and MirrorMaker run on real nodes. Eight are now simulated, which is narrower. |
+
+### What had been eased in 0.5.0
+
+| Easing | Strict again? |
+| --- | --- |
+| Any known issue may break a promise | Yes |
+| A revocation may take 60 s on a node that is cut off | No. Such a node cannot hear of it. |
+| Kafka groups may be refused, or be gone, after a loss | In part. Only a group from the last 10 s may be gone, and one that got a lost change must be told. A join shows no position, so any may be refused. |
+| The audit passes though `broad` expires | Yes |
+| Kafka's `earliest` may fail under a size limit | No. The error replaced a silent skip. |
+| A group's second outage, and a refusal behind 110 ms links, were expected to fail | Yes for the first. The second passes, with 2 s. |
+| `SlowReadersTest` allows 48 MiB | No. The bug is open. |
+| The simulation's excuses for clocks, datings, starts by time and layouts | Yes, except that a start's stamp may follow any dating. A new check says what it may pass over. |
+| No random run had unnoticed rollbacks of stopped nodes, or librdkafka's path | Yes |
+| Producers other than librdkafka may fail 15 batches | Mostly. `ProducerRecoveryTest` demands exactly one. **Restored** for Java's client in `KafkaProducersTest`, except in two of its six busy cases, which were run and still need over seven batches. |
+| The journal's files are not counted, and no wide flood runs on real nodes | The files are counted, at real sizes. The flood is still no test. |
+| Mirrors need extra settings, and a join of Streams is refused | No. The causes remain. |
+| The audit takes jumps of offsets in steps of 10<sup>7</sup> | Yes, for the smaller jumps. Each must be 10<sup>13</sup> or more, and the same for all changes after a loss. |
