@@ -28,6 +28,11 @@ final class Scrub {
     /** At this pace a pass reaches the growing end once the history has grown by half. */
     private static final int TIMES_THE_GROWTH = 3;
 
+    private static final int PARTS_IN_A_HURRY = 16;
+
+    /** For how much of a round it may hurry, so that a node which is short of CPU or disk keeps most for its clients. */
+    private static final long HURRY_MICROS = Upkeep.ROUND_MICROS / 5;
+
     /** One shard's way from its oldest file to its newest. */
     private static final class Pass {
         final int shard;
@@ -58,8 +63,6 @@ final class Scrub {
             part = 0;
         }
     }
-
-    private record Read(Outline outline, int bytes) {}
 
     private final Loop loop;
     private final Shards shards;
@@ -95,7 +98,8 @@ final class Scrub {
     private boolean isBehind(Pass pass) {
         double passMicros = 1000.0 * Math.min(retentionMillis.getAsLong() / 2, LONGEST_PASS_MILLIS);
         double share = (roundMicros - pass.beganMicros) / passMicros;
-        return pass.windowsRead < TIMES_THE_GROWTH * (pass.history.windowsSealed() - pass.sealedBefore)
+        return pass.windowsRead + PARTS_IN_A_HURRY
+                        <= TIMES_THE_GROWTH * (pass.history.windowsSealed() - pass.sealedBefore)
                 || (share > 0.1 && pass.bytesRead < share * pass.history.bytesStored());
     }
 
@@ -104,8 +108,8 @@ final class Scrub {
                 .filter(eligible.and(this::isHeld))
                 .min(Comparator.comparingLong(pass -> pass.dueMicros))
                 .orElse(null);
-        reading = next != null;
-        if (next != null) {
+        reading = next != null && loop.nowMicros() - roundMicros < HURRY_MICROS;
+        if (next != null && reading) {
             step(next);
         }
     }
@@ -120,14 +124,11 @@ final class Scrub {
             loop.execute(() -> stepInLongestWaiting(this::isBehind));
             return;
         }
-        Copies copies = pass.history.copies();
         Futures.whenDone(
                 loop,
-                copies.outline(pass.stamp)
-                        .thenCompose(outline -> copies.read(outline.start(), pass.part)
-                                .thenApply(sound -> new Read(outline, sound.length()))),
-                read -> {
-                    advance(pass, read);
+                pass.history.copies().check(pass.stamp, pass.part, isBehind(pass) ? PARTS_IN_A_HURRY : 1),
+                checked -> {
+                    advance(pass, checked);
                     stepInLongestWaiting(this::isBehind);
                 },
                 damaged -> {
@@ -136,13 +137,14 @@ final class Scrub {
                 });
     }
 
-    private void advance(Pass pass, Read read) {
-        pass.bytesRead += read.bytes;
-        pass.windowsRead += pass.part == 0 ? 0 : 1;
-        if (pass.part + 1 < read.outline.parts()) {
-            pass.part++;
-        } else if (read.outline.ended()) {
-            pass.moveTo(read.outline.through());
+    private void advance(Pass pass, Copies.Checked checked) {
+        Outline file = checked.outline();
+        pass.bytesRead += checked.bytes();
+        pass.windowsRead += checked.nextPart() - Math.max(1, pass.part); // Part 0 is the header.
+        if (checked.nextPart() < file.parts()) {
+            pass.part = checked.nextPart();
+        } else if (file.ended()) {
+            pass.moveTo(file.through());
         } else {
             finish(pass);
         }

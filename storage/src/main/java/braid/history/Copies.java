@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
@@ -20,6 +21,9 @@ import java.util.function.Function;
 public final class Copies {
     /** An outline, and where this replica has each of its windows. */
     private record Shape(Outline outline, long[] offsets) {}
+
+    /** What {@link #check} has read: the parts of a file before {@code nextPart}, from the one that it began with. */
+    public record Checked(Outline outline, int nextPart, long bytes) {}
 
     private final Archive archive;
     private final int shard;
@@ -51,15 +55,31 @@ public final class Copies {
             if (shape.outline.start() != start || part < 0 || part >= shape.outline.parts()) {
                 throw notHere();
             }
-            return HistoryFile.use(
-                    archive.disk(),
-                    shard,
-                    start,
-                    file -> part == 0
-                            ? file.wholeHeader()
-                            : file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
-                                    .readForCopy(file));
+            return read(shape, part);
         });
+    }
+
+    /** Checks some parts of the file that holds what follows a stamp. Finding them costs more than reading one. */
+    public CompletableFuture<Checked> check(long stamp, int firstPart, int mostParts) {
+        return onCopier(view -> {
+            Shape shape = wholeFile(view, stamp);
+            int end = Math.min(firstPart + mostParts, shape.outline.parts());
+            long bytes = IntStream.range(firstPart, end)
+                    .mapToLong(part -> read(shape, part).length())
+                    .sum();
+            return new Checked(shape.outline, end, bytes);
+        });
+    }
+
+    private Bytes read(Shape shape, int part) {
+        return HistoryFile.use(
+                archive.disk(),
+                shard,
+                shape.outline.start(),
+                file -> part == 0
+                        ? file.wholeHeader()
+                        : file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
+                                .readForCopy(file));
     }
 
     /**
