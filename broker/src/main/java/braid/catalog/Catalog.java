@@ -17,8 +17,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the catalog. It may be behind, and goes back only if its {@link #history} was lost. */
@@ -142,6 +144,15 @@ public interface Catalog {
 
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
+
+    /** Returns the restores and recoveries that may have lost committed changes, but for earlier releases', from which groups have long gone on. */
+    default Set<Recovery> losses() {
+        return all(Schema.RECOVERY, "").stream()
+                .filter(forced -> !forced.keepsAll())
+                .map(Schema.Forced::recovery)
+                .filter(recovery -> recovery.jump() != 0 && recovery.putsGroupsInDoubt())
+                .collect(Collectors.toUnmodifiableSet());
+    }
 
     /** Returns the nodes that have joined and were not removed, by id. */
     Collection<Member> members();

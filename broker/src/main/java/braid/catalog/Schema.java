@@ -281,8 +281,21 @@ public final class Schema {
         }
     }
 
-    /** A forced recovery of a shard from the log of one survivor. */
-    public record Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {}
+    /**
+     * A forced recovery of a shard from the log of one survivor.
+     *
+     * @param keepsAll whether a second survivor showed that this log has all that was committed
+     */
+    public record Forced(
+            int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll) {
+        public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
+            this(number, recovery, survivor, missing, ticket, false);
+        }
+
+        public Forced numbered(int other) {
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll);
+        }
+    }
 
     /** Tells a survivor, whose log ends at a term and stamp, to become a shard's only voter and then to grow to these voters. */
     public record Takeover(

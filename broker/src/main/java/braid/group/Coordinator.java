@@ -35,6 +35,7 @@ final class Coordinator {
     final Reports reports = new Reports();
     final KafkaWatch kafkaWatch = new KafkaWatch();
     final KafkaLosses kafkaLosses;
+    final StopRule stops;
     final Shard shard;
     private final NodeContext context;
     private final Passes passes;
@@ -60,9 +61,10 @@ final class Coordinator {
         this.passes = passes;
         this.shard = shard;
         this.name = name;
+        this.stops = new StopRule(context.catalog(), name);
         this.kafkaLosses = new KafkaLosses(context.catalog(), shard.id());
         this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
-        this.uncommitted = new UncommittedWatch(context.loop(), context.catalog(), ends);
+        this.uncommitted = new UncommittedWatch(context.loop(), context.catalog(), ends, stops);
         matchStored();
     }
 
@@ -99,17 +101,21 @@ final class Coordinator {
     CompletableFuture<Void> edit(Permit permit, GroupRegister.Edit edit) {
         return register.edit(group -> {
             permit.check(group);
-            return edit.apply(group);
+            GroupRecord edited = edit.apply(group);
+            return group == null && edited != null ? stops.created(edited) : edited;
         });
     }
 
     CompletableFuture<Synced> join(Join join, Feed feed, Permit permit) {
         return edit(permit, group -> {
                     GroupRecord joined = Edits.join(group, join, feed, permit.owner());
-                    uncommitted.requireNotStopped(group, name);
+                    stops.requireNotStopped(group);
                     return ifInTime(join.ticket(), group, joined.withMinEpoch(join.minEpoch(), shard.nextStamp() - 1));
                 })
-                .thenApply(written -> unlessStopped(answer(join.member().id(), true)));
+                .thenApply(written -> {
+                    stops.requireNotStopped(register.stored());
+                    return answer(join.member().id(), true);
+                });
     }
 
     CompletableFuture<Synced> sync(Sync sync) {
@@ -126,7 +132,7 @@ final class Coordinator {
     }
 
     private Synced unlessStopped(Synced answer) {
-        uncommitted.requireNotStopped(register.stored(), name);
+        stops.requireNotStopped(register.stored());
         return answer;
     }
 
@@ -248,7 +254,7 @@ final class Coordinator {
 
     /** Its workers are fenced, and hear why when they join anew. So none of them keeps an operator from moving the group. */
     private GroupRecord emptiedIfStopped(GroupRecord group) {
-        return UncommittedWatch.isStopped(group, context.catalog())
+        return stops.isStopped(group)
                 ? group.withMembers(List.of())
                         .withSeats(group.seats().stream().map(Seat::vacated).toList())
                 : group;

@@ -58,6 +58,10 @@ public final class GroupProbe {
     }
 
     public static boolean isMarkedLost(StreamStatus stream) {
-        return stream.lag().equals(LostCheckpoints.MARK) || stream.lag().equals(Statuses.STOPPED);
+        return stream.lag().equals(LostCheckpoints.MARK) || isMarkedStopped(stream);
+    }
+
+    public static boolean isMarkedStopped(StreamStatus stream) {
+        return stream.lag().equals(Statuses.STOPPED);
     }
 }

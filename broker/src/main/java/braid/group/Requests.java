@@ -16,6 +16,7 @@ import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -28,11 +29,14 @@ import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.Message;
+import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -134,10 +138,14 @@ final class Requests {
         });
     }
 
-    /** A consumer can see a resize before this node's copy of the catalog does. */
+    /** A consumer can see a resize or a recovery before this node's copy of the catalog does. */
     private CompletableFuture<Feed> feedOf(Advance advance) {
         Catalog catalog = context.catalog();
-        return catalog.requireFeed(advance.feed())
+        CompletableFuture<?> current =
+                advance.recoveries() > catalog.recoveries().size()
+                        ? catalog.refresh()
+                        : CompletableFuture.completedFuture(null);
+        return current.thenCompose(fresh -> catalog.requireFeed(advance.feed()))
                 .thenCompose(feed -> advance.done().stream()
                                 .allMatch(done -> done.stream() < feed.homes().size())
                         ? CompletableFuture.completedFuture(feed)
@@ -148,13 +156,16 @@ final class Requests {
             Coordinator coordinator, Advance advance, Feed feed, Permit permit) {
         return coordinator
                 .edit(permit, group -> {
-                    GroupRecord advanced = Edits.advance(group, advance, feed, permit.owner());
+                    GroupRecord moved = Edits.advance(group, advance, feed, permit.owner());
+                    coordinator.stops.requireNotStopped(group);
+                    GroupRecord advanced = advance.forWorkers() ? moved : coordinator.stops.withOtherReaders(moved);
                     return group != null && advance.done().isEmpty()
                             ? advanced
                             : coordinator.ifInTime(advance.ticket(), group, advanced);
                 })
                 .thenApply(written -> {
                     GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
+                    coordinator.stops.requireNotStopped(group);
                     return new Checkpoints(IntStream.range(0, group.seats().size())
                             .mapToObj(group::checkpoint)
                             .toList());
@@ -270,11 +281,18 @@ final class Requests {
         return group.kafka();
     }
 
-    private static GroupList list(Shard shard) {
+    /** Seats are slow to decode, and needed only to tell whether a loss has stopped the group. */
+    private GroupSummary summaryOf(Register register) {
+        String name = GroupRegister.nameOf(register);
+        if (context.catalog().losses().isEmpty()) {
+            return Unseated.decode(register).summary(name);
+        }
+        GroupRecord group = Records.decode(GroupRecord.class, Objects.requireNonNull(register.value()));
+        return group.summary(name).withStopped(new StopRule(context.catalog(), name).isStopped(group));
+    }
+
+    private GroupList list(Shard shard) {
         return new GroupList(
-                GroupRegister.allIn(shard).stream()
-                        .map(register -> Unseated.decode(register).summary(GroupRegister.nameOf(register)))
-                        .toList(),
-                0);
+                GroupRegister.allIn(shard).stream().map(this::summaryOf).toList(), 0);
     }
 }

@@ -26,7 +26,7 @@ final class Seek {
     private Seek() {}
 
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
-        GroupRecord group = UncommittedWatch.resumed(Edits.inactive(present, seek.group()), catalog);
+        GroupRecord group = new StopRule(catalog, seek.group()).resumed(Edits.inactive(present, seek.group()));
         if (!seek.offsets().isEmpty()) {
             Edits.checkKind(group, seek.group(), Kind.KAFKA);
             return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));

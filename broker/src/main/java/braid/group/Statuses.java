@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a group for its operators, all but its lag. */
 final class Statuses {
-    /** The lag of every stream of a group that {@link UncommittedWatch} has stopped. */
-    static final Lag STOPPED = new Lag(
-            0, 0, "A worker that dropped out may have processed what a forced recovery or a restore has given up.");
+    /** The lag of every stream of a group that the {@link StopRule} has stopped. */
+    static final Lag STOPPED =
+            new Lag(0, 0, "Stopped: it may have processed what a forced recovery or a restore has given up.");
 
     private Statuses() {}
 
@@ -43,7 +43,8 @@ final class Statuses {
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
         GroupRecord group = reports.applyTo(feed == null ? stored : stored.withSeats(stored.seatsFor(feed)));
-        Lag lag = UncommittedWatch.isStopped(stored, catalog) ? STOPPED : Lag.NONE;
+        boolean stopped = new StopRule(catalog, name).isStopped(stored);
+        Lag lag = stopped ? STOPPED : Lag.NONE;
         List<StreamStatus> streams = new ArrayList<>();
         for (int stream = 0; stream < group.seats().size(); stream++) {
             Member holder = group.member(group.seats().get(stream).holder());
@@ -64,7 +65,7 @@ final class Statuses {
                             : new Wait(handOff.stamp(), givers, catalog.dates().millisOf(handOff.stamp())),
                     lag));
         }
-        return new GroupStatus(group.summary(name), streams);
+        return new GroupStatus(group.summary(name).withStopped(stopped), streams);
     }
 
     /**

@@ -1,13 +1,10 @@
 package braid.group;
 
 import braid.catalog.Catalog;
-import braid.catalog.Catalog.Recovery;
 import braid.group.UncommittedWork.Abandoned;
 import braid.group.UncommittedWork.Checked;
 import braid.host.Loop;
 import braid.link.Futures;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.Kind;
 import java.util.HashMap;
 import java.util.List;
@@ -16,16 +13,12 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps one group's {@link UncommittedWork} up to date, and stops the group if a recovery may have lost some that was abandoned. A stopped
- * group has no members, and takes none until it is moved by a seek.
- *
- * <p>A group with its own cursors needs none of this: those are saved with the changes, and the next worker's read checks them.
- */
+/** Keeps one group's {@link UncommittedWork} up to date, for the {@link StopRule}. */
 final class UncommittedWatch {
     private final Loop loop;
     private final Catalog catalog;
     private final FeedEnds ends;
+    private final StopRule stops;
 
     /** How many recoveries there had been when each member was last heard. */
     private final Map<Long, Integer> heardAfter = new HashMap<>();
@@ -34,34 +27,11 @@ final class UncommittedWatch {
     private int ticksUnbounded;
     private boolean bounding;
 
-    UncommittedWatch(Loop loop, Catalog catalog, FeedEnds ends) {
+    UncommittedWatch(Loop loop, Catalog catalog, FeedEnds ends, StopRule stops) {
+        this.stops = stops;
         this.loop = loop;
         this.catalog = catalog;
         this.ends = ends;
-    }
-
-    static boolean isStopped(GroupRecord group, Catalog catalog) {
-        return lossOf(group, catalog) != null;
-    }
-
-    /** Lets a stopped group go on. */
-    static GroupRecord resumed(GroupRecord group, Catalog catalog) {
-        return isStopped(group, catalog) ? group.with(UncommittedWork.NONE) : group;
-    }
-
-    void requireNotStopped(@Nullable GroupRecord group, String name) {
-        Recovery loss = group == null ? null : lossOf(group, catalog);
-        if (group != null && loss != null) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_UNSAFE,
-                    ("A worker dropped out of group '%s' without a last commit, and may have processed changes after %s that %s has given up."
-                                    + " Check your copy, then move the group with 'braid group seek'. With '--to %s' it goes on from its checkpoints.")
-                            .formatted(
-                                    name,
-                                    catalog.dates().timeOf(loss.stamp()),
-                                    loss.isRestore() ? "a restore" : "the forced recovery of shard " + loss.shard(),
-                                    group.checkpoint(0)));
-        }
     }
 
     void onHeard(long member) {
@@ -112,11 +82,9 @@ final class UncommittedWatch {
     }
 
     GroupRecord abandonedBy(GroupRecord group, long member, int leaseMillis) {
-        return group.kind() != Kind.CHECKPOINTS
+        return group.kind() != Kind.CHECKPOINTS || stops.isStopped(group)
                 ? group
-                : group.with(group.uncommitted()
-                        .abandonedBy(
-                                member, leaseMillis, catalog.feed(group.feed().id()), catalog));
+                : group.with(group.uncommitted().abandonedBy(member, leaseMillis, catalog));
     }
 
     private GroupRecord withChecked(GroupRecord group, LongPredicate isChecked) {
@@ -131,10 +99,6 @@ final class UncommittedWatch {
                 .map(each ->
                         new Checked(each.id(), isChecked.test(each.id()) ? last : before.getOrDefault(each.id(), last)))
                 .toList();
-        return group.with(new UncommittedWork(members, work.abandoned()));
-    }
-
-    private static @Nullable Recovery lossOf(GroupRecord group, Catalog catalog) {
-        return group.uncommitted().lostIn(catalog.feed(group.feed().id()), catalog);
+        return group.with(work.with(members, work.abandoned()));
     }
 }

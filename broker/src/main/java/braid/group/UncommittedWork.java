@@ -1,10 +1,7 @@
 package braid.group;
 
 import braid.catalog.Catalog;
-import braid.catalog.Catalog.Recovery;
-import braid.model.Feed;
 import braid.protocol.GroupProtocol.Member;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * running worker finds out by its own cursor. One that has crashed or was fenced has no cursor any more, so the group must remember.
  *
  * @param members for each member, the last recovery that is known to have taken nothing from it, or of which it has been told
+ * @param clearedThrough the last recovery that came before the group was made, or before an operator let it go on
+ * @param hasOtherReaders whether a consumer that is no member has used the checkpoints. Nobody knows when such a one crashes.
  */
-record UncommittedWork(List<Checked> members, @Nullable Abandoned abandoned) {
-    static final UncommittedWork NONE = new UncommittedWork(List.of(), null);
+record UncommittedWork(
+        List<Checked> members, @Nullable Abandoned abandoned, int clearedThrough, boolean hasOtherReaders) {
+    static final UncommittedWork NONE = new UncommittedWork(List.of(), null, 0, false);
     static final long UNBOUNDED = Long.MAX_VALUE;
 
     /** Recoveries are named by {@link Catalog#checksumOfRecovery}. */
@@ -34,16 +34,13 @@ record UncommittedWork(List<Checked> members, @Nullable Abandoned abandoned) {
     record Abandoned(int lastRecovery, long through, int leaseMillis, long times) {}
 
     /** Notes that a member has lost streams without saying how far it had come. */
-    UncommittedWork abandonedBy(long member, int leaseMillis, @Nullable Feed feed, Catalog catalog) {
-        if (lostIn(feed, catalog) != null) {
-            return this;
-        }
+    UncommittedWork abandonedBy(long member, int leaseMillis, Catalog catalog) {
         int lastRecovery = members.stream()
                 .filter(each -> each.member == member)
                 .map(Checked::lastRecovery)
                 .findAny()
                 .orElseGet(() -> lastRecoveryIn(catalog));
-        return new UncommittedWork(
+        return with(
                 members,
                 abandoned == null
                         ? new Abandoned(lastRecovery, UNBOUNDED, leaseMillis, 1)
@@ -57,31 +54,32 @@ record UncommittedWork(List<Checked> members, @Nullable Abandoned abandoned) {
     /** Forgets the members that have gone. */
     UncommittedWork ofOnly(List<Member> present) {
         Set<Long> ids = present.stream().map(Member::id).collect(Collectors.toSet());
-        return new UncommittedWork(
-                members.stream().filter(each -> ids.contains(each.member)).toList(), abandoned);
+        return with(members.stream().filter(each -> ids.contains(each.member)).toList(), abandoned);
     }
 
     UncommittedWork boundedBy(long stamp, Abandoned askedFor) {
         return askedFor.equals(abandoned)
-                ? new UncommittedWork(members, new Abandoned(askedFor.lastRecovery, stamp, 0, askedFor.times))
+                ? with(members, new Abandoned(askedFor.lastRecovery, stamp, 0, askedFor.times))
                 : this;
     }
 
-    /** Returns the first restore or forced recovery that may have lost some of the abandoned work. */
-    @Nullable
-    Recovery lostIn(@Nullable Feed feed, Catalog catalog) {
-        Abandoned work = abandoned;
-        if (work == null || feed == null || work.lastRecovery == lastRecoveryIn(catalog)) {
-            return null;
-        }
-        BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), stream -> shards);
-        return catalog.recoveries().stream()
-                .skip(Math.max(0, catalog.recoveriesThrough(work.lastRecovery)))
-                .filter(recovery -> shards.stream()
-                        .anyMatch(shard -> recovery.concerns(shard) && recovery.keptIn(shard) < work.through))
-                .findFirst()
-                .orElse(null);
+    UncommittedWork with(List<Checked> checked, @Nullable Abandoned left) {
+        return new UncommittedWork(checked, left, clearedThrough, hasOtherReaders);
+    }
+
+    UncommittedWork withOtherReaders() {
+        return new UncommittedWork(members, abandoned, clearedThrough, true);
+    }
+
+    UncommittedWork clearedOf(int lastRecovery) {
+        return new UncommittedWork(members, abandoned, lastRecovery, hasOtherReaders);
+    }
+
+    /** The work of a stopped group's workers stays abandoned, since a shard that is still down may yet lose some more of it. */
+    UncommittedWork resumedAfter(int lastRecovery, boolean hadWorkers) {
+        long times = abandoned == null ? 1 : abandoned.times + 1;
+        return with(List.of(), hadWorkers ? new Abandoned(lastRecovery, UNBOUNDED, 0, times) : null)
+                .clearedOf(lastRecovery);
     }
 
     static int lastRecoveryIn(Catalog catalog) {

@@ -171,7 +171,8 @@ public final class LossJudge {
             boolean ofAll = recovery.isRestore() && !recovery.restored().contains(Catalog.Recovery.SPARED);
             if (position.stamp() > recovery.stamp()
                     && !(ofAll && lineage.hasEpoch())
-                    && mayHaveLost(feed, view, position.stamp(), lineage, recovery)) {
+                    && (mayHaveLost(feed, view, position.stamp(), lineage, recovery)
+                            || hasJustGainedALoss(feed, view, position, recovery))) {
                 throw new BraidException(
                         ErrorCode.CURSOR_UNSAFE,
                         "%s, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
@@ -220,6 +221,20 @@ public final class LossJudge {
                         }
                     });
         });
+    }
+
+    /**
+     * A stream that has passed a hand-off goes on from where its givers were. Until it has read any further, its epoch says nothing of the
+     * shards that it has gained.
+     */
+    private static boolean hasJustGainedALoss(Feed feed, View view, Position position, Catalog.Recovery recovery) {
+        long stamp = position.stamp();
+        if (!view.followsLayouts() || !position.equals(Position.passed(stamp))) {
+            return false;
+        }
+        var before = view.partitionsAt(feed, stamp);
+        return view.partitionsAt(feed, stamp + 1).keySet().stream()
+                .anyMatch(shard -> !before.containsKey(shard) && stamp > recovery.keptIn(shard));
     }
 
     private static boolean mayHaveLost(Feed feed, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {

@@ -19,6 +19,7 @@ import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
+import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -38,19 +39,26 @@ import org.jspecify.annotations.Nullable;
 public final class Groups {
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
+    private final boolean forWorkers;
 
     Groups(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null));
+        this(client, () -> CompletableFuture.completedFuture(null), false);
     }
 
-    private Groups(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
+    private Groups(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean forWorkers) {
         this.client = client;
         this.stillWanted = stillWanted;
+        this.forWorkers = forWorkers;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Groups onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Groups(client, check);
+        return new Groups(client, check, forWorkers);
+    }
+
+    /** For a frontend that asks for checkpoints on behalf of workers. Otherwise the group takes it for a reader whose crash it would not see. */
+    public Groups forWorkers() {
+        return new Groups(client, stillWanted, true);
     }
 
     /** Sends a request that changes a group, so that no late copy of it can undo a later change. */
@@ -98,6 +106,25 @@ public final class Groups {
 
     public CompletableFuture<GroupStatus> previewSeek(String group, SeekOptions options) {
         return seek(group, options, true);
+    }
+
+    /**
+     * Lets a group that a restore or a forced recovery has stopped go on from its checkpoints, and leaves any other as it is. Fails with
+     * {@code CURSOR_UNSAFE} if a checkpoint itself was lost, since only a seek can replace that.
+     */
+    public CompletableFuture<GroupStatus> resume(String group) {
+        return show(group).thenCompose(status -> {
+            if (!status.group().stopped()) {
+                return CompletableFuture.completedFuture(status);
+            }
+            List<Cursor> checkpoints = status.streams().stream()
+                    .map(stream -> requireNonNull(stream.cursor()))
+                    .toList();
+            long feed = checkpoints.get(0).feedIdentity();
+            return change(
+                    group,
+                    ticket -> new SeekGroup(group, feed, null, List.of(), List.of(), checkpoints, false, ticket));
+        });
     }
 
     /** Forgets a group, and returns it as it was. */
@@ -206,8 +233,15 @@ public final class Groups {
         return client.call(new Describe(feed))
                 .thenCompose(described -> makingIfNew(
                         start -> {
-                            Function<GroupTicket, Request<Checkpoints>> advance = ticket ->
-                                    new Advance(group, described.feed().id(), kind, start, done, ticket);
+                            Function<GroupTicket, Request<Checkpoints>> advance = ticket -> new Advance(
+                                    group,
+                                    described.feed().id(),
+                                    kind,
+                                    start,
+                                    done,
+                                    ticket,
+                                    forWorkers,
+                                    described.recoveries());
                             return start == null && done.isEmpty()
                                     ? client.call(advance.apply(GroupTicket.NONE))
                                     : change(group, advance);

@@ -238,7 +238,13 @@ final class TokenGuard implements Access {
                 .filter(feed -> token.may(Level.SEE, feed))
                 .toList();
         return new GroupSummary(
-                group.name(), group.kind(), feeds, group.workers(), group.owner(), group.countsAsLost());
+                group.name(),
+                group.kind(),
+                feeds,
+                group.workers(),
+                group.owner(),
+                group.countsAsLost(),
+                group.stopped());
     }
 
     private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {

@@ -61,10 +61,7 @@ public final class Draft {
     }
 
     void put(Forced forced, int number) {
-        put(
-                Schema.RECOVERY,
-                number,
-                new Forced(number, forced.recovery(), forced.survivor(), forced.missing(), forced.ticket()));
+        put(Schema.RECOVERY, number, forced.numbered(number));
         if (forced.recovery().concerns(Catalog.SHARD)) {
             put(Schema.DOUBT, "", new Schema.Doubt(number));
         }

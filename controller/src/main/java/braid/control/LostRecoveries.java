@@ -80,10 +80,7 @@ final class LostRecoveries {
                 merged.size() - catalog.recoveries().size());
         for (int number = 0; number < merged.size(); number++) {
             Forced each = merged.get(number);
-            draft.put(
-                    Schema.RECOVERY,
-                    number,
-                    new Forced(number, each.recovery(), each.survivor(), each.missing(), each.ticket()));
+            draft.put(Schema.RECOVERY, number, each.numbered(number));
         }
     }
 }

@@ -175,7 +175,8 @@ final class ShardRecovery {
                                 Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
                                 step.survivor(),
                                 step.missing(),
-                                0),
+                                0,
+                                step.other() != null),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

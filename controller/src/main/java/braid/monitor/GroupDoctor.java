@@ -68,14 +68,17 @@ final class GroupDoctor {
             add(
                     CRITICAL,
                     Ailment.GROUP_UNSAFE,
-                    "On %s it has processed changes that a forced recovery or a restore may have given up. Its %s."
+                    "On %s it may have processed changes that a forced recovery or a restore has given up. Its %s."
                             .formatted(
                                     nameOf(lost),
                                     isKafka()
                                             ? "consumers get TOPIC_AUTHORIZATION_FAILED"
                                             : "workers get CURSOR_UNSAFE"),
-                    "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
-                            .formatted(seekToEarliest(lost)));
+                    GroupProbe.isMarkedStopped(lost.get(0).status())
+                            ? "Check the group's copy, then run 'braid group resume %s', or seek to a time before the loss."
+                                    .formatted(shellWord(name))
+                            : "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
+                                    .formatted(seekToEarliest(lost)));
         } else if (!expired.isEmpty()) {
             add(
                     CRITICAL,

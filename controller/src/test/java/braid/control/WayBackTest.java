@@ -123,6 +123,7 @@ class WayBackTest {
         IntStream.range(0, cluster.copy(0).shards())
                 .forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin(0), shard)));
 
+        cluster.await(cluster.connect(0).groups().resume("team"));
         assertThat(cluster.await(cluster.connect(0).groups().checkpoints("team", "orders", null)))
                 .extracting(Cursor::position)
                 .isEqualTo(theirs.stream().map(Cursor::position).toList());

@@ -255,9 +255,28 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(184)
     public record GroupList(List<GroupSummary> groups, int nextShard) implements Message {}
 
-    /** A group. {@code owner} is empty in a cluster without tokens. See {@link KafkaGroup#countsAsLost}. */
+    /**
+     * A group. {@code owner} is empty in a cluster without tokens. See {@link KafkaGroup#countsAsLost}.
+     *
+     * @param stopped whether it may have processed lost changes, and waits for an operator
+     */
     public record GroupSummary(
-            String name, Kind kind, List<String> feeds, List<String> workers, String owner, boolean countsAsLost) {}
+            String name,
+            Kind kind,
+            List<String> feeds,
+            List<String> workers,
+            String owner,
+            boolean countsAsLost,
+            boolean stopped) {
+        public GroupSummary(
+                String name, Kind kind, List<String> feeds, List<String> workers, String owner, boolean countsAsLost) {
+            this(name, kind, feeds, workers, owner, countsAsLost, false);
+        }
+
+        public GroupSummary withStopped(boolean value) {
+            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, value);
+        }
+    }
 
     @Tag(185)
     public record ShowGroup(String group) implements Request<GroupStatus>, ToGroup {}
@@ -333,10 +352,20 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     /**
      * Moves checkpoints forward for a consumer that is no member, and keeps hand-offs in order by itself. Refused for a
      * stream that a worker holds. {@code start} is as in {@link Join}.
+     *
+     * @param forWorkers whether only members will read from the answer
+     * @param recoveries how many the sender knows of
      */
     @Tag(192)
     public record Advance(
-            String group, int feed, Kind kind, @Nullable Located start, List<Cursor> done, GroupTicket ticket)
+            String group,
+            int feed,
+            Kind kind,
+            @Nullable Located start,
+            List<Cursor> done,
+            GroupTicket ticket,
+            boolean forWorkers,
+            int recoveries)
             implements Request<Checkpoints>, ToGroup {}
 
     /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */

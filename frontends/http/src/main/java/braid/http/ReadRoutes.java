@@ -93,6 +93,7 @@ final class ReadRoutes {
                     "The cursor is of a stream of the first layout, and a group follows moves.");
         }
         Groups groups = exchange.groups();
+        GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
                 start -> groups.checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
@@ -119,7 +120,6 @@ final class ReadRoutes {
                 .thenApply(saved ->
                         given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        Readout.Group gate = handOff -> waitingFor(groups.checkpoints(group, query.feed(), null), handOff);
         exchange.when(opened, reader -> new Readout(site, exchange, query, reader, gate).start());
     }
 
@@ -142,7 +142,7 @@ final class ReadRoutes {
             return join.get()
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))
-                                    .thenCompose(tried -> groups.checkpoints(exchange.name(), feed, start))
+                                    .thenCompose(tried -> groups.forWorkers().checkpoints(exchange.name(), feed, start))
                                     .thenCompose(made -> join.get())
                             : CompletableFuture.failedFuture(failure));
         }));

@@ -50,6 +50,11 @@ final class Readout {
             return true;
         }
 
+        /** Returns a check that must succeed before the answer may have a batch, or null if none is due. */
+        default @Nullable CompletableFuture<?> checkBefore(Batch batch) {
+            return null;
+        }
+
         /** Returns the streams that a page should not be held for. */
         default List<Integer> silentStreams() {
             return List.of();
@@ -81,6 +86,9 @@ final class Readout {
 
     /** The batch that is next, and how far it is in the answer. */
     private @Nullable Batch batch;
+
+    /** That batch waits for a check by the group. */
+    private boolean checking;
 
     private Position taken = Position.START;
 
@@ -153,7 +161,10 @@ final class Readout {
     private void pump() throws IOException {
         int turnEnd = answer.unsentBytes() + Excerpts.BYTES;
         boolean moved = false;
-        while (hasBatch() && exchange.isWritable() && answer.unsentBytes() < turnEnd) {
+        while (hasBatch()
+                && !awaitsCheck(requireNonNull(batch))
+                && exchange.isWritable()
+                && answer.unsentBytes() < turnEnd) {
             moved |= take(requireNonNull(batch));
         }
         if (hasEnded()) {
@@ -169,7 +180,7 @@ final class Readout {
         }
         held.set(answer.unsentBytes()
                 + (batch == null ? 0 : heldWith(batch.page().weight())));
-        if (batch != null && exchange.isWritable()) {
+        if (batch != null && !checking && exchange.isWritable()) {
             exchange.resume();
         }
     }
@@ -188,6 +199,18 @@ final class Readout {
             taken = batch == null ? taken : batch.after();
         }
         return batch != null;
+    }
+
+    private boolean awaitsCheck(Batch next) {
+        CompletableFuture<?> check = checking || group == null ? null : group.checkBefore(next);
+        if (check != null) {
+            checking = true;
+            exchange.when(check, passed -> {
+                checking = false;
+                exchange.resume();
+            });
+        }
+        return checking;
     }
 
     /** Returns whether the answer has come any further. */

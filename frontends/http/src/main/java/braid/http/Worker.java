@@ -285,7 +285,7 @@ final class Worker {
         @Override
         public CompletableFuture<List<Integer>> waitingFor(HandOff handOff) {
             if (checkpoints == null || (checkpoints.isDone() && site.loop.nowMicros() - askedAt > REUSE_MICROS)) {
-                checkpoints = exchange.client().groups().checkpoints(group, query.feed(), null);
+                checkpoints = exchange.client().groups().forWorkers().checkpoints(group, query.feed(), null);
                 askedAt = site.loop.nowMicros();
             }
             return ReadRoutes.waitingFor(checkpoints, handOff);

@@ -6,6 +6,8 @@ import braid.client.Groups;
 import braid.json.GroupView;
 import braid.json.SeekView;
 import braid.json.Starts;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.View;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.GroupDoubt;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListAll.class,
             GroupCommand.Show.class,
             GroupCommand.Seek.class,
+            GroupCommand.Resume.class,
             GroupCommand.Drop.class,
             GroupCommand.AcceptNew.class
         })
@@ -146,6 +149,77 @@ final class GroupCommand {
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
             output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
+        }
+    }
+
+    @Command(
+            name = "resume",
+            description = {
+                "Let groups that a restore or a forced recovery has stopped go on from their checkpoints.",
+                "First check their copies, which may hold changes that the cluster has lost.",
+                "Without --force it only lists them."
+            },
+            footer = {"  braid group resume", "  braid group resume search billing --force"})
+    static final class Resume extends ClientCommand {
+        record Resumed(boolean applied, List<String> groups) {}
+
+        @Parameters(paramLabel = "GROUP", description = "The groups' names. Default: all that are stopped.")
+        List<String> names = new ArrayList<>();
+
+        @Option(names = "--force", description = "Do it.")
+        boolean force;
+
+        @Override
+        void run(BraidClient client) {
+            Groups groups = client.groups();
+            List<GroupSummary> chosen = names.isEmpty()
+                    ? client.await(groups.list())
+                    : names.stream()
+                            .map(name -> client.await(groups.show(name)).group())
+                            .toList();
+            List<String> stopped = chosen.stream()
+                    .filter(GroupSummary::stopped)
+                    .map(GroupSummary::name)
+                    .toList();
+            if (stopped.isEmpty()) {
+                output().print(
+                                new Resumed(force, stopped),
+                                names.isEmpty() ? "No group is stopped." : "None of these is stopped.");
+            } else if (force) {
+                resume(client, stopped);
+            } else {
+                output().print(
+                                new Resumed(false, stopped),
+                                "These groups may have processed changes that are lost:\n  "
+                                        + String.join("\n  ", stopped)
+                                        + "\nNothing has changed. Check their copies, then add --force.");
+            }
+        }
+
+        /** One group's refusal keeps no other stopped. */
+        private void resume(BraidClient client, List<String> stopped) {
+            List<String> resumed = new ArrayList<>();
+            StringBuilder refusals = new StringBuilder();
+            ErrorCode code = null;
+            for (String name : stopped) {
+                try {
+                    client.await(client.groups().resume(name));
+                    resumed.add(name);
+                } catch (BraidException refusal) {
+                    code = refusal.code();
+                    refusals.append("\n  ")
+                            .append(name)
+                            .append(": ")
+                            .append(
+                                    code == ErrorCode.CURSOR_UNSAFE
+                                            ? "A checkpoint of it is lost. Move it with 'braid group seek'."
+                                            : refusal.getMessage());
+                }
+            }
+            output().print(new Resumed(true, resumed), "Resumed " + Words.count(resumed.size(), "group") + ".");
+            if (code != null) {
+                throw new BraidException(code, "These groups are still stopped:" + refusals);
+            }
         }
     }
 

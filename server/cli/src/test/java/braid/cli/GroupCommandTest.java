@@ -11,6 +11,7 @@ import braid.local.LocalCluster;
 import braid.model.ErrorCode;
 import braid.model.View;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,6 +83,24 @@ class GroupCommandTest {
             assertThat(shell.run("group", "accept-new", "--force").succeeded())
                     .contains("now count as new", "drop it if it is new");
             assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
+        }
+    }
+
+    @Test
+    void anOperatorResumesTheGroupsThatARestoreHasStopped(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("cluster", "recover", "--restored", "--force").succeeded();
+            shell.run("table", "create", "orders").succeeded();
+            for (String group : List.of("billing", "search", "stock")) {
+                shell.run("tail", "orders", "--group", group, "--join", "--from", "earliest", "--until-now");
+            }
+
+            assertThat(shell.run("group", "resume").succeeded()).contains("billing", "search", "stock", "--force");
+            assertThat(shell.run("group", "resume", "search", "--force").succeeded())
+                    .contains("Resumed 1 group.");
+            assertThat(shell.run("group", "resume", "--force").succeeded()).contains("Resumed 2 groups.");
+            assertThat(shell.run("group", "resume").succeeded()).contains("No group is stopped.");
         }
     }
 

@@ -147,7 +147,7 @@ final class SimHttpTeam {
                 long micros = random.nextLong(slow ? 5_000_000 : 60_000);
                 slow = false;
                 http.host.loop().schedule(micros, () -> {
-                    page.required("changes").forEach(change -> process(change, page, committedBefore));
+                    page.required("changes").forEach(change -> process(change, committedBefore));
                     check(
                             !page.required("finished").asBoolean()
                                     || cluster.history.loss() != null
@@ -159,7 +159,7 @@ final class SimHttpTeam {
             });
         }
 
-        private void process(JsonNode change, JsonNode page, Map<Integer, Cursor> committedBefore) {
+        private void process(JsonNode change, Map<Integer, Cursor> committedBefore) {
             Cursor cursor = SimHttp.cursorOf(change);
             Cursor checkpoint = committedBefore.get(cursor.stream());
             check(
@@ -171,14 +171,11 @@ final class SimHttpTeam {
             log.onProcessed(write, cursor.position());
             String member = id;
             boolean isInBackup = joinedBeforeBackup;
-            // A worker keeps only its id, and one that the snapshot has too cannot show a rollback.
-            BooleanSupplier isGone =
-                    () -> !workers.contains(this) || !id.equals(member) || (isInBackup && losses.wasRolledBack());
-            for (JsonNode held : page.at("/commit/streams")) {
-                if (streamOf(held) == cursor.stream()) {
-                    losses.onProcessed(write, cursor.position(), epochOf(held), isGone);
-                }
-            }
+            // A worker keeps only its id, and one that the snapshot has too cannot show a rollback. A reader keeps
+            // nothing.
+            BooleanSupplier isGone = () ->
+                    whole || !workers.contains(this) || !id.equals(member) || (isInBackup && losses.wasRolledBack());
+            losses.onProcessed(write, cursor.position(), isGone);
         }
 
         private void commit(JsonNode page) {

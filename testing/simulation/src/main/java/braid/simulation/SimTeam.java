@@ -60,7 +60,10 @@ final class SimTeam {
         GroupOptions options =
                 GroupOptions.of(name, feed.name()).startingAt(start).sessionTimeout(SESSION);
         Worker worker = new Worker(choice.apply(
-                database == null ? options : options.ownCursors(database).minEpoch(database.highestEpoch() + 1)));
+                database == null
+                        ? options
+                        : options.ownCursors(database)
+                                .minEpoch(cluster.history.loss() == null ? 0 : database.highestEpoch() + 1)));
         workers.add(worker);
         return worker;
     }
@@ -205,7 +208,6 @@ final class SimTeam {
                 losses.onProcessed(
                         write,
                         change.cursor().position(),
-                        epoch,
                         () -> database == null && (!workers.contains(this) || held.getOrDefault(stream, 0L) != epoch));
             }
         }

@@ -6,7 +6,6 @@ import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
-import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
@@ -28,7 +27,7 @@ final class AbandonedWorkTest extends Story {
     private SimHost machine;
 
     @Test
-    void anHttpWorkerThatJoinedAnewBeforeTheRecoveryIsToldOfItsLostPageUntilASeek() {
+    void anHttpWorkerThatJoinedAnewBeforeTheRecoveryIsToldOfItsLostPageUntilItIsResumed() {
         assertThat(SimHttp.errorIn(http.commit(http.readBeforeAnOutage(true)))).isEqualTo(ErrorCode.FENCED);
         String read = http.join("1h") + "&until_now=true";
         http.recover();
@@ -42,8 +41,7 @@ final class AbandonedWorkTest extends Story {
                 .map(Finding::ailment)
                 .contains(Ailment.GROUP_UNSAFE);
 
-        String advised = refusal.at("/error/message").asText().replaceAll(".*--to (\\S+)'.*", "$1");
-        world.await(cluster.operator.groups().seek(http.group, Start.after(Cursor.parse(advised))));
+        world.await(cluster.operator.groups().resume(http.group));
         assertThat(http.call(http.join("1h") + "&until_now=true", "").required("changes"))
                 .map(change -> change.required("value").asText())
                 .containsExactly("kept");
@@ -160,7 +158,7 @@ final class AbandonedWorkTest extends Story {
     }
 
     @Test
-    void norDoesAnHttpWorkerThatWasToldItselfAndJoinedAnew() {
+    void norDoesAWorkerWhoseSessionEndsAfterItsGroupWasResumed() {
         start(6, 2, 20, 2);
         String group = LostGroupsTest.groupIn(1, "team");
         String join = "POST /v1/groups/" + group + "/workers";
@@ -174,6 +172,7 @@ final class AbandonedWorkTest extends Story {
         CompletableFuture<JsonNode> refusal = new CompletableFuture<>();
         new SimHttp(cluster, "worker").call(read + first, "", refusal::complete);
         assertThat(SimHttp.errorIn(world.await(refusal))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        world.await(cluster.operator.groups().resume(group));
         pass(45);
         String second = http.call(join, body).required("worker").asText();
         assertThat(http.call(read + second, "").required("finished").asBoolean())

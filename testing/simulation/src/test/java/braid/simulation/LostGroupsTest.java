@@ -65,6 +65,8 @@ final class LostGroupsTest extends Story {
         put(0, "unread");
         loseAllOfShardOne();
 
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> join(inLostShard));
+        world.await(client.groups().resume(inLostShard));
         GroupWorker worker = join(inLostShard);
         put(0, "later");
         List<String> values = new ArrayList<>();
@@ -88,6 +90,7 @@ final class LostGroupsTest extends Story {
         put(0, "unread");
         recoverFrom(survivor);
 
+        comeBack(inLostShard, Start.latest());
         assertThat(unprocessedBy(inLostShard)).containsExactly("unread");
     }
 
@@ -173,6 +176,7 @@ final class LostGroupsTest extends Story {
         }
         outlastTheRetention();
 
+        comeBack(inLostShard, start);
         assertThatThrownBy(() -> unprocessedBy(inLostShard, start)).hasMessageContaining("group accept-new");
         assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, start));
         assertThat(kafkaStartOf(groupIn(1, "kafka"))).as("expired").isZero();
@@ -188,6 +192,7 @@ final class LostGroupsTest extends Story {
         pass(RETENTION_SECONDS + 1);
         put(0, "unread");
 
+        comeBack(inLostShard, Start.latest());
         assertThat(unprocessedBy(inLostShard)).containsExactly("unread");
     }
 
@@ -199,6 +204,8 @@ final class LostGroupsTest extends Story {
         pass(1);
         recoverFrom(followerOf(1));
 
+        comeBack(inLostShard, Start.earliest());
+        comeBack(groupIn(1, "other"), Start.latest());
         assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, Start.earliest()));
         assertThat(unprocessedBy(groupIn(1, "other"), Start.latest())).doesNotContain("later");
         assertThat(kafkaStartOf(groupIn(1, "kafka"))).isOne();
@@ -224,11 +231,11 @@ final class LostGroupsTest extends Story {
         String kafka = groupIn(0, "kafka");
         put(1, "kept");
         pass(1);
-        assertThat(unprocessedBy(sound)).isEmpty();
+        world.await(client.groups().forWorkers().checkpoints(sound, "changes", Start.latest()));
         SimNode survivor = followerOf(1);
         network.isolate(survivor.name());
         put(1, "lost");
-        assertThat(unprocessedBy(stuck)).isEmpty();
+        world.await(client.groups().forWorkers().checkpoints(stuck, "changes", Start.latest()));
         List<KafkaOffset> offsets = List.of(new KafkaOffset("changes", 0, 2, "", changes.identity()));
         KafkaGroup record = new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
         world.await(client.groups().change(kafka, ticket -> new WriteKafkaGroup(kafka, record, ticket)));
@@ -276,6 +283,12 @@ final class LostGroupsTest extends Story {
     private void outlastTheRetention() {
         pass(2 * RETENTION_SECONDS);
         put(0, "later");
+    }
+
+    /** A group that may have been lost is made anew, but stopped. */
+    private void comeBack(String group, Start start) {
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> checkpointOf(group, start));
+        world.await(client.groups().resume(group));
     }
 
     private Cursor checkpointOf(String group, Start ifNew) {

@@ -159,10 +159,15 @@ final class RepeatedCountsTest extends Story {
                 "{\"key\":\"key\",\"value\":\"value\"}");
     }
 
+    /** The last recovery has stopped the group. */
     private String newWorker() {
-        return call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
-                .required("worker")
-                .asText();
+        assertThat(SimHttp.errorIn(join())).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        world.await(cluster.client(cluster.newHost("operator")).groups().resume("team"));
+        return join().required("worker").asText();
+    }
+
+    private JsonNode join() {
+        return call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}");
     }
 
     private JsonNode read(String worker) {

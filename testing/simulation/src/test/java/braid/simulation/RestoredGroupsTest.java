@@ -66,20 +66,24 @@ final class RestoredGroupsTest extends Story {
         });
         world.await(worker.leave().handle((left, refusal) -> true));
 
+        resume();
         put("new");
         process(join(), "new");
         assertThat(processed).containsExactly("kept", "lost", "new");
     }
 
     @Test
-    void aWorkerThatHasProcessedNothingThatWasLostGoesOn() {
+    void aWorkerThatHasProcessedNothingThatWasLostRepeatsNothingOnceResumed() {
         GroupWorker worker = join();
         process(worker, "kept");
         world.await(worker.commit());
 
         restore(backUp());
         put("new");
-        process(worker, "new");
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(worker, "new"));
+        resume();
+        process(join(), "new");
+        assertThat(processed).containsExactly("kept", "new");
     }
 
     @Test
@@ -91,6 +95,7 @@ final class RestoredGroupsTest extends Story {
 
         restore(backup);
         assertThat(SimHttp.errorIn(call(http, READ + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        resume();
         assertThat(SimHttp.errorIn(call(http, READ + joinOver(http), ""))).isNull();
     }
 
@@ -237,6 +242,11 @@ final class RestoredGroupsTest extends Story {
 
     private void leave(long id) {
         world.await(client.call(new Sync(GROUP, id, Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0, 0))));
+    }
+
+    private void resume() {
+        assertRefused(ErrorCode.CURSOR_UNSAFE, this::join);
+        world.await(client.groups().resume(GROUP));
     }
 
     private void commit(Cursor done) {

@@ -36,7 +36,7 @@ final class ReadCheck {
     private final Map<List<?>, Got> lastOfKey = new HashMap<>();
     private final Map<List<?>, Long> lastSequences = new HashMap<>();
     private final Set<String> stoppedReaders = new HashSet<>();
-    private final Set<String> kafkaGroupsWithLostChanges = new HashSet<>();
+    private final Set<String> groupsWithLostChanges = new HashSet<>();
     private final Set<String> strayedGroups = new HashSet<>();
     private final Set<List<?>> lossyPartitions = new HashSet<>();
     /** The latest time so far, for the events that have none. */
@@ -175,8 +175,8 @@ final class ReadCheck {
     private void stray(Opened opened, Got got, int placeIfKept) {
         if (opened.role() == Role.GROUP) {
             strayedGroups.add(got.reader());
-            if (got.offset() != Event.UNKNOWN && whole.indexOf(got.content().id()) < 0) {
-                kafkaGroupsWithLostChanges.add(got.reader());
+            if (whole.indexOf(got.content().id()) < 0) {
+                groupsWithLostChanges.add(got.reader());
             }
             if (placeIfKept >= 0) {
                 seenBy(got.reader()).set(placeIfKept);
@@ -316,7 +316,7 @@ final class ReadCheck {
         }
         Map<Stream, Place> all = placesOf(opened.reader());
         boolean isStopped = stoppedReaders.contains(opened.reader());
-        if (all.values().stream().anyMatch(Place::isAstray) || kafkaGroupsWithLostChanges.contains(opened.reader())) {
+        if (all.values().stream().anyMatch(Place::isAstray) || groupsWithLostChanges.contains(opened.reader())) {
             verdict.expect(
                     Promise.LOSS_IS_TOLD,
                     isStopped,

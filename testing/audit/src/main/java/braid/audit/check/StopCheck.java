@@ -5,6 +5,7 @@ import braid.audit.record.Event;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Spared;
 import braid.audit.record.Event.Stopped;
 import braid.audit.record.Event.Stream;
 import java.util.Map;
@@ -29,7 +30,7 @@ record StopCheck(History history, Verdict verdict) {
             verdict.expect(
                     Promise.OLDER_CURSORS,
                     !places.values().stream().allMatch(Place::isSafe)
-                            || (!kafka && mayHaveLostItsGroup(opened, stopped)),
+                            || (!kafka && (mayHaveLostItsGroup(opened, stopped) || mayBeStopped(opened, stopped))),
                     () -> stopped + " at " + places + "; " + opened);
         } else if (history.retentionMillis.isPresent()
                 && (kafka || stopped.code().equals("CURSOR_EXPIRED"))) {
@@ -47,6 +48,19 @@ record StopCheck(History history, Verdict verdict) {
         return opened.role() == Role.GROUP
                 && opened.askedAt() <= history.givenUp.until()
                 && stopped.at() >= history.givenUp.until();
+    }
+
+    /** A group cannot show what its departed readers were given, so it stops unless the loss is known to have spared every partition. */
+    private boolean mayBeStopped(Opened opened, Stopped stopped) {
+        return isGroupAcrossTheLoss(opened, stopped)
+                && (history.givenUp.restore()
+                        || history.all(Spared.class).stream().anyMatch(this::leavesOutAPartition));
+    }
+
+    private boolean leavesOutAPartition(Spared spared) {
+        return history.log(Stream.WHOLE).changes.stream()
+                .anyMatch(got -> got.content().table().equals(spared.table())
+                        && !spared.partitions().contains(got.partition()));
     }
 
     /** Only a group that was made in the lost span can be gone. It is made before it gets its first change. */

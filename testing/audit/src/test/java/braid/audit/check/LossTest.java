@@ -266,9 +266,18 @@ final class LossTest {
     }
 
     @Test
-    void aGroupWhoseCheckpointsWereLostMayGoOnFromOlderOnes() {
+    void aGroupGoesOnFromALostChangeWithNoError() {
         record.open(0, "group", Role.GROUP, "");
         record.deliver("group", WHOLE, FIRST, SECOND, SPARED, LOST, SECOND, SPARED, NEW);
+        assertBreaks(Promise.LOSS_IS_TOLD);
+    }
+
+    @Test
+    void aGroupMayBeStoppedIfAPartitionWasNotSpared() {
+        record.events.add(new Spared(LOST.content().table(), Set.of()));
+        record.open(0, "group", Role.GROUP, "");
+        record.deliver("group", WHOLE, FIRST);
+        record.stop(25_000, "group", WHOLE, UNSAFE);
         assertBreaks();
     }
 
@@ -337,7 +346,7 @@ final class LossTest {
     void aGroupSkipsAChangeThatWasKept() {
         record.open(0, "group", Role.GROUP, "");
         record.deliver("group", WHOLE, FIRST, SECOND, LOST, NEW);
-        assertBreaks(Promise.NO_GAP);
+        assertBreaks(Promise.NO_GAP, Promise.LOSS_IS_TOLD);
     }
 
     private void fail(String writer, Change change, long at, String code) {

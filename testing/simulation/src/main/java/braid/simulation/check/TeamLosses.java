@@ -11,11 +11,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Checks that a team which has processed a lost change is told, and before it processes a newer one of that partition. That holds also
- * if the worker has crashed or was fenced, unless the same loss took the group's record of that worker.
+ * if the worker has crashed or was fenced, unless whole disks were rolled back without a word.
  */
 public final class TeamLosses {
     /** {@code isGone} says whether the worker has since died, left or been fenced. */
-    private record Processed(Write write, Position position, long epoch, BooleanSupplier isGone) {
+    private record Processed(Write write, Position position, BooleanSupplier isGone) {
         boolean isLost() {
             return !position.equals(write.position);
         }
@@ -24,7 +24,6 @@ public final class TeamLosses {
     private final History history;
     private final int groupShard;
     private final List<Processed> beforeTold = new ArrayList<>();
-    private final Map<Long, Long> firstSeenByEpoch = new HashMap<>();
     private boolean told;
 
     public TeamLosses(History history, int groupShard) {
@@ -32,10 +31,9 @@ public final class TeamLosses {
         this.groupShard = groupShard;
     }
 
-    public void onProcessed(Write write, Position position, long epoch, BooleanSupplier isGone) {
+    public void onProcessed(Write write, Position position, BooleanSupplier isGone) {
         if (!told) {
-            firstSeenByEpoch.putIfAbsent(epoch, history.now());
-            beforeTold.add(new Processed(write, position, epoch, isGone));
+            beforeTold.add(new Processed(write, position, isGone));
         }
     }
 
@@ -81,13 +79,6 @@ public final class TeamLosses {
     }
 
     private boolean needsANotice(Processed each) {
-        Loss loss = history.loss();
-        if (loss == null || !each.isLost()) {
-            return false;
-        }
-        boolean leftNoTrace = loss.isTraceless()
-                || (!loss.spares(each.epoch, firstSeenByEpoch.getOrDefault(each.epoch, Write.NEVER))
-                        && mayHaveLostCheckpoints());
-        return !(each.isGone.getAsBoolean() && leftNoTrace);
+        return history.loss() != null && each.isLost() && !(wasRolledBack() && each.isGone.getAsBoolean());
     }
 }
