@@ -3,6 +3,7 @@ package braid.shard;
 import braid.history.Manifest;
 import braid.history.StoredHistory;
 import braid.host.Disk;
+import braid.model.BraidException;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -17,7 +18,9 @@ import braid.shard.Registers.Register;
 import braid.wire.Records;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -75,6 +78,25 @@ public final class StoredShard {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns whether a table is sure to have had a change up to a stamp. It reads only the later ones. */
+    public boolean hasChangeThrough(int table, long stamp) throws IOException {
+        if (stamp == Stamps.NONE || stamp < history.manifest().trimmedThrough()) {
+            return false;
+        }
+        Set<Long> begunLater = new HashSet<>();
+        try {
+            read(table, stamp, run -> {
+                if (run.firstSequence() == 1) {
+                    begunLater.add(run.partition());
+                }
+            });
+        } catch (BraidException damaged) {
+            return false;
+        }
+        return Arrays.stream(unsealed.activityAfter(Stamps.NONE).partitions())
+                .anyMatch(partition -> PartitionIds.table(partition) == table && !begunLater.contains(partition));
     }
 
     /** Hands over a table's retained changes after a stamp, in the order in which they were saved. */

@@ -52,6 +52,7 @@ public final class LeftOutFolder {
     private final List<StoredShard> replicas = new ArrayList<>();
     private final Map<Integer, Comparison> comparisons;
     private final boolean catalogWasRecovered;
+    private final int lastSharedTable;
 
     /** Looks at the catalog and at some shards. */
     public LeftOutFolder(Disk disk, IntPredicate shards) throws IOException {
@@ -66,7 +67,8 @@ public final class LeftOutFolder {
                 .forEach(each -> presentTables.put(each.feed().id(), each.feed()));
         catalogWasRecovered = Edition.of(copy).epoch() != 0;
         comparisons = Comparison.load(disk);
-        for (StoredShard replica : StoredShard.allOn(disk)) {
+        List<StoredShard> stored = StoredShard.allOn(disk);
+        for (StoredShard replica : stored) {
             int shard = replica.log().shard();
             if (shard == Catalog.SHARD && isLeftOut(replica)) {
                 LeftOutCatalog own = new LeftOutCatalog(replica.registers(), copy);
@@ -76,6 +78,7 @@ public final class LeftOutFolder {
                 replicas.add(replica);
             }
         }
+        lastSharedTable = catalogWasRecovered ? lastSharedTableOf(stored) : Integer.MAX_VALUE;
     }
 
     /** Returns those of the wanted shards that the folder has a replica of. */
@@ -152,11 +155,33 @@ public final class LeftOutFolder {
     private List<Named> tablesOf(StoredShard replica) {
         // A recovered catalog may have given the id of a table that it had lost to another.
         int lastCertain = catalogWasRecovered && isLeftOut(replica)
-                ? successionOf(replica).lastTableKnownTo(replica.log().end().term())
+                ? Math.min(
+                        lastSharedTable,
+                        successionOf(replica)
+                                .lastTableKnownTo(replica.log().end().term()))
                 : Integer.MAX_VALUE;
         return replica.tables().stream()
                 .map(id -> name(id, id <= lastCertain, isLeftOut(replica)))
                 .toList();
+    }
+
+    /**
+     * Returns the highest id of a table with a change that both histories have. No catalog gives such an id, or a lower one, to another
+     * table. Of a higher one nothing is sure, since this node may have followed a recovery that the cluster never heard of.
+     */
+    private int lastSharedTableOf(List<StoredShard> stored) throws IOException {
+        int last = 0;
+        for (StoredShard replica : stored) {
+            Comparison comparison = comparisons.get(replica.log().shard());
+            long shared = comparison == null || isUncompared(replica) ? Stamps.NONE : comparison.keptThrough();
+            List<Integer> tables = replica.tables();
+            for (int i = tables.size() - 1; i >= 0 && tables.get(i) > last; i--) {
+                if (!isLeftOut(replica) || replica.hasChangeThrough(tables.get(i), shared)) {
+                    last = tables.get(i);
+                }
+            }
+        }
+        return last;
     }
 
     private Named name(int id, boolean idIsCertain, boolean leftOut) {
