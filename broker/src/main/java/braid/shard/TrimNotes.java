@@ -16,10 +16,12 @@ import braid.shard.ShardProtocol.LastChange;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,16 @@ import org.jspecify.annotations.Nullable;
  * partitions, and another feed's only a trim that passes a move. Without a note a cursor may expire in vain, but never skips.
  */
 public final class TrimNotes {
+    private static final int READ_BYTES = 512 << 10;
+
+    private record Subject(int shard, long feedIdentity, int recoveries) {}
+
+    private record Proposed(TrimNote note, CompletableFuture<?> saved) {}
+
     private final NodeContext context;
+
+    /** The newest notes that are not applied yet. The next builds on them, since full disks delete what they were made from. */
+    private final Map<Subject, Proposed> proposed = new HashMap<>();
 
     public TrimNotes(NodeContext context, Shards shards) {
         this.context = context;
@@ -38,11 +49,20 @@ public final class TrimNotes {
 
     /** Notes the changes up to a stamp, one feed after the other. A feed whose changes cannot be read is left out. */
     public CompletableFuture<?> noteThrough(Shard shard, long through) {
+        return forEachFeed(through, (feed, end) -> note(shard, feed, end, false));
+    }
+
+    /** The same, but it ends once the notes have their place in the log. Full disks save them when the trim has made room. */
+    public CompletableFuture<?> proposeThrough(Shard shard, long through) {
+        return forEachFeed(through, (feed, end) -> propose(shard, feed, end, false));
+    }
+
+    private CompletableFuture<?> forEachFeed(long through, BiFunction<Feed, Long, CompletableFuture<?>> note) {
         CompletableFuture<?> done = completedFuture(null);
         for (Feed feed : context.catalog().feeds()) {
             long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
             if (end > Stamps.NONE && end <= through) {
-                done = done.thenCompose(earlier -> note(shard, feed, end, false).exceptionally(unreadable -> null));
+                done = done.thenCompose(earlier -> note.apply(feed, end).exceptionally(unreadable -> null));
             }
         }
         return done;
@@ -64,24 +84,58 @@ public final class TrimNotes {
         });
     }
 
-    private CompletableFuture<Long> note(Shard shard, Feed feed, long end, boolean isEmptied) {
+    private CompletableFuture<?> note(Shard shard, Feed feed, long end, boolean isEmptied) {
+        return propose(shard, feed, end, isEmptied).thenCompose(saved -> saved);
+    }
+
+    /** Gives the future of the note's saving, as soon as the note is proposed or is found to be needless. */
+    private CompletableFuture<CompletableFuture<?>> propose(Shard shard, Feed feed, long end, boolean isEmptied) {
         int recoveries = context.catalog().recoveries().size();
-        TrimNote before = TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
+        Subject subject = new Subject(shard.id(), feed.identity(), recoveries);
+        Proposed unsaved = proposed.get(subject);
+        TrimNote before = unsaved != null ? unsaved.note : TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
+        CompletableFuture<?> beforeSaved = unsaved != null ? unsaved.saved : completedFuture(null);
         if (before != null && before.through() >= end) {
-            return completedFuture(Stamps.NONE);
+            return completedFuture(beforeSaved);
         }
         PartitionSet partitions =
                 feed.partitionsOf(View.WHOLE_FEED, feed.layout()).get(shard.id());
         if (partitions == null) {
-            return completedFuture(Stamps.NONE);
+            return completedFuture(beforeSaved);
         }
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
         return history.withLastTrimmed(partitions, sketch::takeTrimmed)
-                .thenCompose(after -> history.survey(partitions, isEmptied ? end : after, end, sketch::take))
-                .thenCompose(surveyed -> sketch.hasNews || isEmptied
-                        ? shard.update(List.of(sketch.toNote(recoveries, end).put(feed.id())))
-                        : completedFuture(Stamps.NONE));
+                .thenCompose(after -> survey(shard, partitions, isEmptied ? end : after, end, sketch))
+                .thenApply(surveyed -> sketch.hasNews || isEmptied
+                        ? save(shard, feed, subject, sketch.toNote(recoveries, end))
+                        : beforeSaved);
+    }
+
+    /** What a full or slow disk has kept out of history is read from memory. */
+    private CompletableFuture<Void> survey(Shard shard, PartitionSet partitions, long after, long end, Sketch sketch) {
+        History history = shard.logs().history();
+        long stored = Math.min(end, history.durable().through());
+        if (after >= end) {
+            return completedFuture(null);
+        } else if (after < stored) {
+            return history.survey(partitions, after, stored, sketch::take)
+                    .thenCompose(surveyed -> survey(shard, partitions, stored, end, sketch));
+        }
+        return shard.logs()
+                .read(partitions, Position.endOf(after), end, READ_BYTES)
+                .thenComposeAsync(
+                        slice -> {
+                            slice.pieces().forEach(sketch::take);
+                            return survey(shard, partitions, slice.through(), end, sketch);
+                        },
+                        context.loop());
+    }
+
+    private CompletableFuture<?> save(Shard shard, Feed feed, Subject subject, TrimNote note) {
+        Proposed newest = new Proposed(note, shard.update(List.of(note.put(feed.id()))));
+        proposed.put(subject, newest);
+        return newest.saved.whenComplete((stamp, failure) -> proposed.remove(subject, newest));
     }
 
     /** A note in the making. One worker at a time fills it in. */

@@ -1,7 +1,6 @@
 package braid.upkeep;
 
 import braid.history.Manifest;
-import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
 import braid.model.Stamps;
@@ -41,7 +40,10 @@ final class Ledger {
     private long watchedSinceMicros;
     private boolean sealing;
     /** Ends when the last trim that was due has its notes, or has waited long enough for them. */
-    private CompletableFuture<Doom> noting = CompletableFuture.completedFuture(new Doom(0, 0, 0));
+    private CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
+
+    /** The same for a trim on full disks, which cannot wait for one whose notes have no room. */
+    private CompletableFuture<?> notingInHaste = CompletableFuture.completedFuture(null);
 
     /** The trim that has been proposed and is not applied yet, or 0. */
     private long trimmingThrough;
@@ -133,9 +135,13 @@ final class Ledger {
                 .filter(doom -> now >= doom.atMicros)
                 .reduce((first, later) -> later)
                 .orElse(null);
-        if (due != null && isStalledByFullDisks) {
-            trim(shard, wish.settings(), due, Math.max(due.through, through));
-        } else if (due != null && noting.isDone()) {
+        if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
+            long pending = Math.max(due.through, through);
+            notingInHaste = afterNotes(
+                    notes.proposeThrough(shard, pending),
+                    Upkeep.ROUND_MICROS,
+                    () -> trim(shard, wish.settings(), due, pending));
+        } else if (due != null && !isStalledByFullDisks && noting.isDone()) {
             noteAndTrim(shard, wish.settings(), due);
         }
         if (!sealing
@@ -161,21 +167,19 @@ final class Ledger {
 
     /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
     private void noteAndTrim(Shard shard, ClusterSettings settings, Doom doom) {
-        CompletableFuture<Doom> noted = new CompletableFuture<>();
-        noting = noted;
         long graceMicros =
                 settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
-        Loop.Timer patience =
-                context.loop().schedule(Math.max(Upkeep.ROUND_MICROS, graceMicros), () -> noted.complete(doom));
-        var unused = notes.noteThrough(shard, doom.through).thenRun(() -> noted.complete(doom));
-        Futures.whenDone(
-                context.loop(),
-                noted,
-                ready -> {
-                    patience.cancel();
-                    trim(shard, settings, ready, 0);
-                },
-                context.loop()::fail);
+        noting = afterNotes(
+                notes.noteThrough(shard, doom.through),
+                Math.max(Upkeep.ROUND_MICROS, graceMicros),
+                () -> trim(shard, settings, doom, 0));
+    }
+
+    private CompletableFuture<?> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
+        CompletableFuture<Boolean> waited =
+                Futures.within(context.loop(), patienceMicros, noted.thenApply(done -> true), false);
+        Futures.whenDone(context.loop(), waited, inTime -> trim.run(), context.loop()::fail);
+        return waited;
     }
 
     /** Trims what is doomed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */

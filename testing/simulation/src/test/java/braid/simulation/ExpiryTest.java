@@ -75,16 +75,44 @@ class ExpiryTest extends Story {
         assertThat(readToEnd(reader(0).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
-    @ExpectedToFail
-    void norIfItsTrimCouldNotWaitForANote() {
+    /** After some seconds the changes are in a file. Before that, the full disks keep them in memory. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void norIfItIsTrimmedOnFullDisks(int secondsUntilFull) {
         String leaver = keyOfStream(0);
+        Cursor tooEarly = readToEnd(reader(0)).lastCursor();
+        save(leaver);
         Cursor cursor = readToEnd(reader(0)).lastCursor();
         world.await(move(leaver, 1));
         Write doomed = save(leaver);
+        pass(secondsUntilFull);
         cluster.nodes.forEach(node -> node.host.disk().fill(0));
         await(() ->
                 readToEnd(reader().afterStamp(doomed.position().stamp() - 1)).failure() != null);
         cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        awaitHealth();
+        pass(5);
+
+        assertThat(readToEnd(reader(0).after(cursor)).failure()).isNull();
+        assertThat(readToEnd(reader(0).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @ExpectedToFail
+    void norIfItsTrimCouldNotWaitForANote() {
+        cluster.createTable("other", 40, "");
+        String leaver = keyOfStream(0);
+        Cursor cursor = readToEnd(reader(0)).lastCursor();
+        world.await(move(leaver, 1));
+        save(leaver);
+        pass(5);
+        cluster.nodes.forEach(node -> node.host.disk().copyOnWrite());
+        cluster.nodes.forEach(node -> node.host.disk().fill(-(1L << 30))); // The trim makes no room for the note.
+        var unused = cluster.operator.writer().put("other", keyIn(0), "finds the journal full");
+        pass(15);
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        cluster.nodes.forEach(SimNode::restart);
+        pass(15);
         awaitHealth();
 
         Throwable refusal = catchThrowable(
