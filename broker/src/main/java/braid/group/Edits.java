@@ -159,6 +159,13 @@ final class Edits {
                     report.waitingAt() == null || report.waitingAt().givers().size() <= Limits.STREAMS,
                     "A hand-off has at most %d givers.",
                     Limits.STREAMS);
+            // The library reports only what it was granted.
+            if (report.stream() >= group.seats().size() && sync.known() instanceof GroupProtocol.LogEnd) {
+                throw new BraidException(
+                        ErrorCode.FENCED,
+                        "The worker holds stream %d, which a restore has taken from its group."
+                                .formatted(report.stream()));
+            }
             Cursor done = report.done();
             require(
                     report.stream() >= 0

@@ -209,7 +209,7 @@ public final class GroupWorker implements Source {
                     ErrorCode.CURSOR_FOREIGN,
                     "The store gave a cursor of stream %d for stream %d.".formatted(start.stream(), grant.stream()));
         }
-        holdings.onOpened(holding, intake.open(start, grant.epoch()), start);
+        holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
     }
 
     private void release(Holding holding) {

@@ -22,6 +22,12 @@ final class Holding {
     @Nullable
     HandOff waitingAt;
 
+    /**
+     * It began at a cursor of the workers' own, which no node has accepted yet. That may be of a lost history, and so must not pass for
+     * the arrival at a hand-off.
+     */
+    boolean isUnconfirmed;
+
     private final ArrayDeque<Position> unreportedArrivals = new ArrayDeque<>();
     private @Nullable Cursor delivered;
     private @Nullable Cursor done;
@@ -44,6 +50,7 @@ final class Holding {
             busyThrough = batch.end().stamp();
         }
         delivered = batch.cursor();
+        isUnconfirmed = false;
         if (batch.holdsStream()) {
             unreportedArrivals.add(batch.end());
         }
@@ -72,7 +79,8 @@ final class Holding {
     }
 
     Report report() {
-        return new Report(grant.stream(), grant.epoch(), tenure, progress(), waitingAt, busyThrough);
+        return new Report(
+                grant.stream(), grant.epoch(), tenure, isUnconfirmed ? null : progress(), waitingAt, busyThrough);
     }
 
     /** Once the last change is done, so are the empty batches after it, without the consumer having to save them. */

@@ -88,8 +88,9 @@ final class Holdings {
         return null;
     }
 
-    synchronized void onOpened(Holding holding, Subscription subscription, Cursor start) {
+    synchronized void onOpened(Holding holding, Subscription subscription, Cursor start, boolean isOwn) {
         holding.onOpened(subscription, start);
+        holding.isUnconfirmed = isOwn;
         open.put(holding.grant.stream(), holding);
     }
 
@@ -106,10 +107,11 @@ final class Holdings {
     /** Notes a batch on its way to the consumer, and returns whether the coordinator must hear at once. */
     synchronized boolean onDelivered(Batch batch) {
         Holding holding = opened(batch.stream());
+        boolean confirms = holding.isUnconfirmed;
         holding.onDelivered(batch);
         HandOff handOff = batch.page().handOff();
         if (handOff == null) {
-            return false;
+            return confirms && open.values().stream().noneMatch(other -> other.isUnconfirmed);
         }
         streamsKnown = Math.max(streamsKnown, handOff.streams());
         holding.waitingAt = handOff;
