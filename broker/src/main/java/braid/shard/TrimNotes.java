@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -34,12 +35,13 @@ public final class TrimNotes {
 
     private record Subject(int shard, long feedIdentity, int recoveries) {}
 
-    private record Proposed(TrimNote note, CompletableFuture<?> saved) {}
+    /** A shard's newest note on a feed, if it has any. */
+    private record Newest(@Nullable TrimNote note, CompletableFuture<?> saved) {}
 
     private final NodeContext context;
 
     /** The newest notes that are not applied yet. The next builds on them, since full disks delete what they were made from. */
-    private final Map<Subject, Proposed> proposed = new HashMap<>();
+    private final Map<Subject, Newest> proposed = new HashMap<>();
 
     public TrimNotes(NodeContext context, Shards shards) {
         this.context = context;
@@ -85,23 +87,24 @@ public final class TrimNotes {
     }
 
     private CompletableFuture<?> note(Shard shard, Feed feed, long end, boolean isEmptied) {
-        return propose(shard, feed, end, isEmptied).thenCompose(saved -> saved);
+        return propose(shard, feed, end, isEmptied).thenCompose(newest -> newest.saved);
     }
 
-    /** Gives the future of the note's saving, as soon as the note is proposed or is found to be needless. */
-    private CompletableFuture<CompletableFuture<?>> propose(Shard shard, Feed feed, long end, boolean isEmptied) {
+    /** Ends as soon as a note is proposed, or none is found to be needed. */
+    private CompletableFuture<Newest> propose(Shard shard, Feed feed, long end, boolean isEmptied) {
         int recoveries = context.catalog().recoveries().size();
         Subject subject = new Subject(shard.id(), feed.identity(), recoveries);
-        Proposed unsaved = proposed.get(subject);
-        TrimNote before = unsaved != null ? unsaved.note : TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
-        CompletableFuture<?> beforeSaved = unsaved != null ? unsaved.saved : completedFuture(null);
+        Newest newest = Objects.requireNonNullElseGet(
+                proposed.get(subject),
+                () -> new Newest(TrimNote.in(shard, feed.id(), feed.identity(), recoveries), completedFuture(null)));
+        TrimNote before = newest.note;
         if (before != null && before.through() >= end) {
-            return completedFuture(beforeSaved);
+            return completedFuture(newest);
         }
         PartitionSet partitions =
                 feed.partitionsOf(View.WHOLE_FEED, feed.layout()).get(shard.id());
         if (partitions == null) {
-            return completedFuture(beforeSaved);
+            return completedFuture(newest);
         }
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
@@ -109,7 +112,7 @@ public final class TrimNotes {
                 .thenCompose(after -> survey(shard, partitions, isEmptied ? end : after, end, sketch))
                 .thenApply(surveyed -> sketch.hasNews || isEmptied
                         ? save(shard, feed, subject, sketch.toNote(recoveries, end))
-                        : beforeSaved);
+                        : newest);
     }
 
     /** What a full or slow disk has kept out of history is read from memory. */
@@ -132,10 +135,11 @@ public final class TrimNotes {
                         context.loop());
     }
 
-    private CompletableFuture<?> save(Shard shard, Feed feed, Subject subject, TrimNote note) {
-        Proposed newest = new Proposed(note, shard.update(List.of(note.put(feed.id()))));
+    private Newest save(Shard shard, Feed feed, Subject subject, TrimNote note) {
+        Newest newest = new Newest(note, shard.update(List.of(note.put(feed.id()))));
         proposed.put(subject, newest);
-        return newest.saved.whenComplete((stamp, failure) -> proposed.remove(subject, newest));
+        var unused = newest.saved.whenComplete((stamp, failure) -> proposed.remove(subject, newest));
+        return newest;
     }
 
     /** A note in the making. One worker at a time fills it in. */
