@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,10 @@ final class PinnedIntake {
     static final String PREFIX = "pinned/";
 
     private static final String HEAD = PREFIX + "head";
+
+    /** So much may always wait. More may while the node's other pinned intakes leave room. */
     private static final long WAITING_BYTES = 4L * PRODUCE_BYTES;
+
     private static final long ROOM_PAUSE_MICROS = 10_000;
 
     /**
@@ -66,6 +70,7 @@ final class PinnedIntake {
     private final Shard shard;
     private final MarkedWrites writes;
     private final Supplier<Producers> storedProducers;
+    private final LongSupplier sharedRoom;
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
     private long waitingBytes;
 
@@ -78,12 +83,23 @@ final class PinnedIntake {
     private boolean busy;
     private boolean closed;
 
-    PinnedIntake(Loop loop, Catalog catalog, Shard shard, MarkedWrites writes, Supplier<Producers> storedProducers) {
+    PinnedIntake(
+            Loop loop,
+            Catalog catalog,
+            Shard shard,
+            MarkedWrites writes,
+            Supplier<Producers> storedProducers,
+            LongSupplier sharedRoom) {
         this.loop = loop;
         this.catalog = catalog;
         this.shard = shard;
         this.writes = writes;
         this.storedProducers = storedProducers;
+        this.sharedRoom = sharedRoom;
+    }
+
+    long waitingBytes() {
+        return waitingBytes;
     }
 
     CompletableFuture<Produced> submit(List<ProducerBatch> batches, @Nullable LeaderTime deadline) {
@@ -91,7 +107,7 @@ final class PinnedIntake {
         if (bytes > PRODUCE_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
         }
-        if (waitingBytes + bytes > WAITING_BYTES) {
+        if (waitingBytes + bytes > WAITING_BYTES && bytes > sharedRoom.getAsLong()) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + shard.id() + " is behind with its writes.");
         }
         Submission submission = new Submission(batches, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());

@@ -35,6 +35,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link KafkaProtocol}, and runs the {@link Intake} and the {@link PinnedIntake} of each shard that this node leads and that needs them. */
 public final class TopicService implements Shards.Observer {
+    /** Holds all that three frontends send to one shard, as a section's intake does. */
+    private static final long PINNED_WAITING_BYTES = 16 << 20;
+
     private final NodeContext context;
     private final Proxy proxy;
     private final NewProducers newProducers;
@@ -115,7 +118,15 @@ public final class TopicService implements Shards.Observer {
                         context.catalog(),
                         shard,
                         new MarkedWrites(shards, shard),
-                        () -> new Producers(context, shard, PinnedIntake.PREFIX, newProducers)));
+                        () -> new Producers(context, shard, PinnedIntake.PREFIX, newProducers),
+                        this::roomOfPinnedIntakes));
+    }
+
+    private long roomOfPinnedIntakes() {
+        return Math.max(PINNED_WAITING_BYTES, context.host().heapBytes() / 32)
+                - pinnedIntakes.values().stream()
+                        .mapToLong(PinnedIntake::waitingBytes)
+                        .sum();
     }
 
     private void onAnswer(Ack ack) {

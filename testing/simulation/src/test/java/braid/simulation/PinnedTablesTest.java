@@ -8,10 +8,13 @@ import braid.model.Table;
 import braid.shard.Shard;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -44,9 +47,7 @@ final class PinnedTablesTest extends Story {
         assertThat(events.shardOf(1)).isEqualTo(1);
         client = new SimKafkaClient(cluster, cluster.newHost("producer"));
         frontend = SimNode.kafkaAddressOf(leaderOf(0).id());
-        var request = new InitProducerIdRequestData().setTransactionalId(null);
-        producer = world.await(client.call(frontend, request, 4, InitProducerIdResponseData.class))
-                .producerId();
+        producer = newProducer();
     }
 
     @Test
@@ -131,6 +132,32 @@ final class PinnedTablesTest extends Story {
         pass(10);
         assertThat(offsetOf(produce(1, numbered(1, 1, 1)))).isOne();
         assertThat(saved()).hasSize(32);
+    }
+
+    /** A refusal would put a producer's later batches out of turn. */
+    @Test
+    void producersAtThreeNodesThatFloodOnePartitionAreNotRefused() {
+        offsetOf(produce(1, numbered(0, 1, 1)));
+        List<Long> producers = Stream.generate(this::newProducer).limit(6).toList();
+        network.setLatency(5_000, 20_000);
+        List<CompletableFuture<PartitionProduceResponse>> answers = new ArrayList<>();
+        for (int i = 0; i < producers.size(); i++) {
+            client = new SimKafkaClient(cluster, cluster.newHost("producer"));
+            frontend = SimNode.kafkaAddressOf(i % 3);
+            producer = producers.get(i);
+            for (int batch = 0; batch < 5; batch++) {
+                answers.add(produce(1, numbered(batch, 1, 900_000)));
+            }
+        }
+
+        assertThat(answers.stream().map(this::offsetOf).sorted().toList())
+                .isEqualTo(LongStream.rangeClosed(1, 30).boxed().toList());
+    }
+
+    private long newProducer() {
+        var request = new InitProducerIdRequestData().setTransactionalId(null);
+        return world.await(client.call(frontend, request, 4, InitProducerIdResponseData.class))
+                .producerId();
     }
 
     private Shard shard(int id) {
