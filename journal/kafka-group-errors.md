@@ -19,6 +19,19 @@ Two guesses were wrong:
   only while it waits for a record. kafka-go reports the errors of fetches itself, so it is left alone.
 - The check first spared offset 0, for programs that never commit. The simulation found a sarama member that stood still there for good (seed 521063 at the time).
 
+## The head start
+
+The guard first compared every offset with the start for new readers, which passes over files that are past retention and not yet trimmed. So a group that began at the oldest record
+was stopped for good as soon as its file lapsed, though it had skipped nothing. A real kafka-go reader read 0 to 9 in order and had its commit refused. Each check also delayed the shard's trims.
+
+| Option | Verdict |
+| --- | --- |
+| Compare with the first kept record | Not built. kafka-go moves to the later start when it reconnects, and that skip would pass. |
+| Also give these clients the first kept record as their start | Not built. Their new readers would have no head start at all. |
+| **The shard's leader remembers which start it gave to each `client.id`** | Chosen. A client can have skipped only that far. |
+
+A leader that remembers nothing of a client goes by the present start, as before. So after a failover a group in its head start can still be stopped, until it next asks for the start.
+
 ## Lost history
 
 Kafka groups had been left out of the simulation's runs with trims or losses. With them in, 3 of 300 seeds showed a group that went on from a lost change with no error, and 3 more did not finish. The code had these holes:

@@ -34,6 +34,9 @@ A shard serves only once its own node's catalog has the record.
 
 **A silent shard.** A section's intake refuses batches for a stalled shard, so that a connection's later answers can leave. A pinned intake is down with its shard, so `Outbox` does that after 2.5 s.
 
+**A flooded partition.** An intake first let only 6 MiB wait, while each frontend sends it up to 4.5. Refused requests were overtaken, and six default Java producers of 500 KB records retried about 70 of 600,
+where 0.5.0 retried none. A node's pinned intakes now also share the 16 MiB that a section's intake has. So much for each shard would not fit a small heap.
+
 **What cannot hold.** A record after a recovery's safe point may survive, and is then read in the new era. Its acknowledged offset is refused like any of the lost history.
 
 **The check.** The random runs write each key to every partition of a pinned table. With the era's base left out of the offsets, and no offset given for a retry, 11 of 60 seeds failed: 4 for the first and 7 for the second.
