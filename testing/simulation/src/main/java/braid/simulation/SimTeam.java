@@ -192,8 +192,14 @@ final class SimTeam {
                             why.code(),
                             why);
             }
+            // Only a worker that brings the database's cursors can be told that they are lost, so the program starts
+            // again.
+            boolean restarts = why.code() == ErrorCode.NOT_FOUND && database != null && member != null;
             member = null;
             log.onStopped();
+            if (restarts) {
+                join();
+            }
         }
 
         /** A database keeps its cursors, whatever becomes of the worker. */
