@@ -269,3 +269,10 @@ Changes that are not listed are mechanical or stricter.
 | The journal's files are not counted, and no wide flood runs on real nodes | The files are counted, at real sizes. The flood is still no test. |
 | Mirrors need extra settings, and a join of Streams is refused | No. The causes remain. |
 | The audit takes jumps of offsets in steps of 10<sup>7</sup> | Yes, for the smaller jumps. Each must be 10<sup>13</sup> or more, and the same for all changes after a loss. |
+
+## Changed while fresh seeds were traced
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| `SimTeam` | A worker with own cursors joins again after `NOT_FOUND`. In seed 2400246 at 4c6e8a3a a rollback took the group, both workers ended so, and nobody was left to bring the database's lost cursor. | Yes. The rule that the team must be told is unchanged. |
+| `ExpiryTest.norIfItsTrimCouldNotWaitForANote` | Its story now passes, as `norIfItIsTrimmedOnFullDisks`. The test that is expected to fail has disks that stay full, and a power cut. | Yes. The new one also demands that an earlier cursor expires. |
