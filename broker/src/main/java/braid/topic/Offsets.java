@@ -109,6 +109,7 @@ final class Offsets {
             case GIVEN_EARLIEST ->
                 atHighest((shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given())));
             case FIRST_KEPT -> earliestUnlessAt(request.given());
+            case TRIMMED -> trimmed();
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
@@ -150,6 +151,16 @@ final class Offsets {
         return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenApply(Stamped::stamp))
                 .thenApply(stamps -> stamps.max().orElse(Stamps.NONE))
                 .thenCompose(stamp -> stamp == knownStamp ? completedFuture(new Point(Offset.NONE, stamp)) : at(stamp));
+    }
+
+    private CompletableFuture<Point> trimmed() {
+        return each((shard, set) -> leaders.call(new Earliest(shard, set))
+                        .thenCompose(last -> last.stamp() == Stamps.NONE
+                                ? completedFuture(0L)
+                                : count(new Count(shard, set, last.stamp()))))
+                .thenApply(LongStream::sum)
+                .exceptionallyCompose(Offsets::retryIfTrimmed)
+                .thenApply(changes -> new Point(changes, Stamps.NONE));
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */

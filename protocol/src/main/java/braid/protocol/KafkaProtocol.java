@@ -98,6 +98,11 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         STAMP_TIME,
         /** The first change from which nothing has been trimmed, or {@link Offset#NONE} if that is still at the given stamp. */
         FIRST_KEPT,
+        /**
+         * The number of trimmed changes, which takes no read of a log. It is below {@link #FIRST_KEPT} while one shard keeps
+         * a change that is older than another's trimmed one.
+         */
+        TRIMMED,
         /** The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader may have got. */
         GIVEN_EARLIEST
     }

@@ -38,8 +38,12 @@ final class LogStart {
                 : partition.numbering.offsetAt(position);
     }
 
-    /** Asks the shards if that is due and any record is left to expire. Completes once they have answered or refused. */
-    CompletableFuture<Void> refresh() {
+    /**
+     * Asks the shards if that is due and any record is left to expire. Completes once they have answered or refused.
+     *
+     * @param exactly whether the shards may read their logs for the answer, which an idle partition must not cause
+     */
+    CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
         if (now >= dueAt && position < partition.end() && lookup.isDone()) {
             CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -47,10 +51,10 @@ final class LogStart {
             dueAt = now + RETRY_MICROS;
             Futures.whenDone(
                     partition.cache.loop,
-                    partition.find(Goal.FIRST_KEPT, stamp),
+                    partition.find(exactly ? Goal.FIRST_KEPT : Goal.TRIMMED, stamp),
                     first -> {
                         position = Math.max(position, first.changes());
-                        stamp = first.stamp();
+                        stamp = exactly ? first.stamp() : stamp;
                         dueAt = now + REFRESH_MICROS;
                         partition.onEnd(position);
                         ended.complete(null);

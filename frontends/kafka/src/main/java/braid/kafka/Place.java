@@ -34,6 +34,7 @@ final class Place {
 
     private boolean isNew = true;
     private boolean hasRested;
+    private long lastAsked;
 
     Place(Partition partition) {
         this.partition = partition;
@@ -54,6 +55,8 @@ final class Place {
 
     void onAsked(long from) {
         long now = now();
+        boolean hasMoved = from != lastAsked;
+        lastAsked = from;
         hasRested = from != position || now - usedAt >= REST_MICROS;
         resumedAt = hasRested ? now : resumedAt;
         // After a long wait in vain the next is likely as long, which leaves time for a fresh answer.
@@ -62,7 +65,7 @@ final class Place {
         usedAt = now;
         activeAt = now;
         var unused = askForEnd();
-        var unusedToo = partition.logStart.refresh();
+        var unusedToo = partition.logStart.refresh(isNew || hasMoved);
     }
 
     /** Returns the questions to the shards that the coming answer should wait for, if any. */
@@ -70,7 +73,7 @@ final class Place {
     CompletableFuture<Void> awaited() {
         boolean lacksEnd = (hasRested || isAtEnd()) && !isConfirmed();
         if (isNew && !partition.logStart.isKnown()) {
-            return CompletableFuture.allOf(askForEnd(), partition.logStart.refresh());
+            return CompletableFuture.allOf(askForEnd(), partition.logStart.refresh(true));
         }
         return lacksEnd ? askForEnd() : null;
     }
