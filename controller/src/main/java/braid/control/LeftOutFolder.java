@@ -117,6 +117,23 @@ public final class LeftOutFolder {
 
     /** Hands over a table's missing changes, shard by shard, and so each partition's in the order in which they were saved. */
     public void read(String name, Consumer<Run> use) throws IOException {
+        Map<StoredShard, Named> sources = replicasOf(name);
+        if (sources.entrySet().stream().anyMatch(source -> source.getValue().kept && isUncompared(source.getKey()))) {
+            throw notCompared();
+        }
+        for (Map.Entry<StoredShard, Named> source : sources.entrySet()) {
+            read(source.getKey(), source.getValue(), use);
+        }
+    }
+
+    /** Does the same with all that the folder has of a table, for a node that cannot compare its logs with the cluster's. */
+    public void readAll(String name, Consumer<Run> use) throws IOException {
+        for (Map.Entry<StoredShard, Named> source : replicasOf(name).entrySet()) {
+            source.getKey().read(source.getValue().id, Stamps.NONE, use);
+        }
+    }
+
+    private Map<StoredShard, Named> replicasOf(String name) {
         Map<StoredShard, Named> sources = new LinkedHashMap<>();
         replicas.forEach(replica -> tablesOf(replica).stream()
                 .filter(table -> table.name.equals(name))
@@ -126,12 +143,7 @@ public final class LeftOutFolder {
                     ErrorCode.NOT_FOUND,
                     "The folder has no changes of a table '%s'. Leave out --table to see what it has.".formatted(name));
         }
-        if (sources.entrySet().stream().anyMatch(source -> source.getValue().kept && isUncompared(source.getKey()))) {
-            throw notCompared();
-        }
-        for (Map.Entry<StoredShard, Named> source : sources.entrySet()) {
-            read(source.getKey(), source.getValue(), use);
-        }
+        return sources;
     }
 
     /** Returns the refusal to guess what the cluster lacks of the {@link #uncompared} shards. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,8 +47,16 @@ final class SalvageCommand extends BraidCommand {
     @Option(names = "--shards", split = ",", paramLabel = "SHARD", description = "Only these shards. Default: all.")
     List<Integer> shards = new ArrayList<>();
 
+    @Option(
+            names = "--all",
+            description = "With --table: also the changes that the cluster has. For a folder that it refuses.")
+    boolean all;
+
     @Override
     public Integer call() throws IOException {
+        if (all && table == null) {
+            throw invalid("--all prints one table's changes. Name it with --table.");
+        }
         if (!Files.isReadable(folder.resolve("catalog"))) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
@@ -90,6 +99,7 @@ final class SalvageCommand extends BraidCommand {
                             missing,
                             parts.isEmpty()
                                     ? "The folder has nothing that the cluster is known to lack. If its node has not met the cluster since the recovery, start it first."
+                                            + " If the cluster refuses it, nothing was compared: --table TABLE --all prints all that it has."
                                     : String.join("\n\n", parts));
         }
         if (!missing.uncompared.isEmpty()) {
@@ -100,7 +110,12 @@ final class SalvageCommand extends BraidCommand {
     private void export(LeftOutFolder found, String name) throws IOException {
         PrintStream out = terminal().out();
         ChangeWriter writer = new ChangeWriter(out);
-        found.read(name, run -> print(writer, name.startsWith(LeftOutFolder.UNNAMED) ? null : name, run));
+        Consumer<Run> printer = run -> print(writer, name.startsWith(LeftOutFolder.UNNAMED) ? null : name, run);
+        if (all) {
+            found.readAll(name, printer);
+        } else {
+            found.read(name, printer);
+        }
         writer.generator().flush();
         if (out.checkError()) {
             throw new BraidException(

@@ -49,6 +49,10 @@ class SalvageCommandTest {
             cluster.kill(2);
             assertThat(shell.run("node", "salvage", cluster.dataDir(2)).succeeded())
                     .contains("has nothing");
+            assertThat(shell.run("node", "salvage", cluster.dataDir(2), "--table", "orders", "--all")
+                            .succeeded())
+                    .contains("\"key\":\"kept\"");
+            shell.run("node", "salvage", cluster.dataDir(2), "--all").failedWith(ErrorCode.INVALID_ARGUMENT, "--table");
 
             shell.run("table", "create", "clicks", "--partitions", 2, "--partition-by", "producer")
                     .succeeded();
