@@ -10,6 +10,8 @@ at the cluster's recovery. That says nothing of a recovery which the cluster nev
 **Fix.** An id is trusted only up to the highest that has a change in the part of a log which both histories share. Other tables are shown as `#7`. Doubting only the logs of unknown eras was
 the first idea, but a shard that kept its majority follows the rival catalog with no new era. The price is that such a folder no longer names a table whose first change there was lost.
 
+The first fix also counted the replicas that were not left out. Seed 2401956 showed that one of them can be a fresh copy. Only random runs cover that.
+
 **Test.** `SalvagedNamesTest`.
 
 ## A group passed a hand-off on top of lost changes (2300721 at b3762a63)

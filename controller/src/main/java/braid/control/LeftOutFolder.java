@@ -188,7 +188,8 @@ public final class LeftOutFolder {
             long shared = comparison == null || isUncompared(replica) ? Stamps.NONE : comparison.keptThrough();
             List<Integer> tables = replica.tables();
             for (int i = tables.size() - 1; i >= 0 && tables.get(i) > last; i--) {
-                if (!isLeftOut(replica) || replica.hasChangeThrough(tables.get(i), shared)) {
+                // Any other replica may just have been copied from the cluster.
+                if (isLeftOut(replica) && replica.hasChangeThrough(tables.get(i), shared)) {
                     last = tables.get(i);
                 }
             }
