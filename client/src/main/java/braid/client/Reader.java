@@ -92,12 +92,22 @@ public final class Reader implements Source {
 
     /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */
     public void add(Cursor after) {
+        addAll(List.of(after));
+    }
+
+    /** The same for several streams, which is quicker than adding each. */
+    public void addAll(List<Cursor> cursors) {
         require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
-        streams.compute(after.stream(), (stream, present) -> {
-            require(present == null, "The reader has stream %d already.", stream);
-            return intake.open(after, 0);
-        });
-        intake.connect();
+        try {
+            cursors.forEach(after -> streams.compute(after.stream(), (stream, present) -> {
+                require(present == null, "The reader has stream %d already.", stream);
+                return intake.open(after, 0);
+            }));
+        } finally {
+            if (!cursors.isEmpty()) {
+                intake.connect();
+            }
+        }
     }
 
     /** Stops reading a stream, such as a retired one. Any thread may call. */

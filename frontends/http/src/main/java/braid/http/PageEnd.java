@@ -39,6 +39,11 @@ final class PageEnd {
         this.askedAtMillis = loop.wallMicros() / 1000;
     }
 
+    /** Hears that a stream has passed a hand-off, after which it opens anew. */
+    void onPassed(int stream) {
+        opening.add(stream);
+    }
+
     /** Hears of each batch. */
     void onHeardOf(int stream) {
         if (opening.remove(stream) && opening.isEmpty() && deadline != Long.MAX_VALUE) {

@@ -17,8 +17,10 @@ import braid.model.Position;
 import braid.protocol.ReadProtocol.CheckCursor;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +62,11 @@ final class Readout {
             return List.of();
         }
 
+        /** Offers the reader after an answer that has all that was polled from it. Returns whether the group has taken it over. */
+        default boolean keep(Reader reader, Collection<Place> places) {
+            return false;
+        }
+
         /** Hears that the answer has no room for more. */
         default void onFull() {}
 
@@ -78,6 +85,13 @@ final class Readout {
     private final @Nullable Group group;
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, Place> places = new TreeMap<>();
+    private final Map<Integer, Cursor> starts = new HashMap<>();
+
+    /** The streams that were opened for this answer. */
+    private final Set<Integer> opening;
+
+    private boolean released;
+    private boolean refused;
     private StreamFinder streams = StreamFinder.OF_BATCHES;
     private @Nullable PageEnd pageEnd;
 
@@ -94,19 +108,31 @@ final class Readout {
 
     /** Sends what a reader gives, and closes it at the end. Only a group's worker reads several streams at once. */
     Readout(Site site, Exchange exchange, Query query, Reader reader, @Nullable Group group) {
+        this(site, exchange, query, OpenReader.of(reader), group);
+    }
+
+    Readout(Site site, Exchange exchange, Query query, OpenReader open, @Nullable Group group) {
         this.site = site;
         this.loop = site.loop;
         this.exchange = exchange;
         this.query = query;
         this.answer = Answer.in(query, exchange);
-        this.reader = reader;
+        this.reader = open.reader();
+        this.opening = open.opening();
         answer.dateBy(reader::dates);
         this.group = group;
         this.held =
                 site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
-        reader.start().forEach(cursor -> places.put(cursor.stream(), Place.at(cursor)));
+        for (Place place : open.places()) {
+            places.put(place.cursor().stream(), place);
+            starts.put(place.cursor().stream(), place.cursor());
+        }
         exchange.onEnd(held::close);
-        exchange.onEnd(reader::close);
+        exchange.onEnd(() -> {
+            if (!released) {
+                reader.close();
+            }
+        });
     }
 
     void start() {
@@ -119,6 +145,9 @@ final class Readout {
             return;
         }
         ended = true;
+        if (group != null && batch == null && !refused && !isFull()) {
+            released = group.keep(reader, places.values());
+        }
         batch = null;
         if (group == null) {
             answer.end(place(), finished);
@@ -131,8 +160,8 @@ final class Readout {
         return ended || exchange.hasEnded();
     }
 
-    private void begin(StreamFinder found) {
-        if (exchange.hasEnded()) {
+    private void begin(StreamFinder found) throws IOException {
+        if (hasEnded()) {
             return;
         }
         streams = found;
@@ -145,7 +174,7 @@ final class Readout {
             exchange.onEnd(
                     loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> ifWritable(answer::heartbeat)))::cancel);
         } else {
-            Set<Integer> awaited = new HashSet<>(places.keySet());
+            Set<Integer> awaited = new HashSet<>(opening);
             if (group != null) {
                 group.silentStreams().forEach(awaited::remove);
             }
@@ -155,6 +184,12 @@ final class Readout {
         exchange.onRefusal(this::onRefusal);
         exchange.onWritable(this::pump);
         reader.onReady(() -> exchange.attempt(this::pump));
+        for (Place place : List.copyOf(places.values())) {
+            HandOff handOff = place.handOff();
+            if (handOff != null) { // An earlier page has taken its batch.
+                onHandOff(place.cursor(), handOff);
+            }
+        }
     }
 
     /** Takes about one excerpt, and leaves the next to a later task, so that readers take turns. */
@@ -256,7 +291,7 @@ final class Readout {
      * streams that give to each other cannot deadlock. Only a request that starts at the hand-off is held there.
      */
     private void onHandOff(Cursor arrival, HandOff handOff) throws IOException {
-        if (group == null || isArrival(reader, arrival)) {
+        if (group == null || requireNonNull(starts.get(arrival.stream())).compareTo(arrival) < 0) {
             if (pageEnd == null || places.size() == 1) {
                 end(false);
             } else {
@@ -271,6 +306,9 @@ final class Readout {
             if (givers.isEmpty()) {
                 places.put(arrival.stream(), Place.at(arrival));
                 reader.pass(arrival.stream());
+                if (pageEnd != null) {
+                    pageEnd.onPassed(arrival.stream());
+                }
                 exchange.resume();
             } else {
                 places.put(arrival.stream(), new Place(arrival, handOff, givers));
@@ -285,6 +323,7 @@ final class Readout {
     }
 
     private void onRefusal(BraidException refusal) throws IOException {
+        refused = true;
         if (query.isPage() && answer.changes() > 0 && (places.size() == 1 || refusal.isRetryable())) {
             end(false); // The refusal passes, or the next request begins with it.
         } else if (refusal.code() == ErrorCode.CURSOR_UNSAFE && group == null) {

@@ -28,12 +28,14 @@ final class Site {
     long bodyBytes;
 
     final Backlogs backlogs;
+    final KeptReaders keptReaders;
 
     Site(FrontendContext context) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
         this.backlogs = new Backlogs(loop);
+        this.keptReaders = new KeptReaders(loop, context::newShare);
         this.origins = new OriginGuard(context);
         this.excerpts = new Excerpts(context);
         this.reception = new Reception(this);

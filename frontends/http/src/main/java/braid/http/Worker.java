@@ -2,6 +2,7 @@ package braid.http;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -168,7 +169,7 @@ final class Worker {
             } else if (streams.size() < checkpoints.size()) {
                 site.backlogs.note(id.member());
             }
-            return exchange.client().openReader(query.readOptions(Start.after(streams), site));
+            return readerAt(streams, query, synced);
         });
         CompletableFuture<Boolean> news = new CompletableFuture<>();
         listen(synced, () -> news.complete(true));
@@ -177,6 +178,20 @@ final class Worker {
             readout.start();
             exchange.when(news, heard -> readout.end(false));
         });
+    }
+
+    private CompletableFuture<OpenReader> readerAt(List<Cursor> streams, Query query, Synced synced) {
+        OpenReader kept = query.untilNow() ? null : site.keptReaders.resume(keyOf(query), streams, synced);
+        site.keptReaders.shrinkTo(MOST_STREAMS_ON_A_LOOP - site.streamsOfWorkers);
+        return kept != null
+                ? CompletableFuture.completedFuture(kept)
+                : exchange.client()
+                        .openReader(query.readOptions(Start.after(streams), site))
+                        .thenApply(OpenReader::of);
+    }
+
+    private KeptReaders.Key keyOf(Query query) {
+        return new KeptReaders.Key(exchange.client(), group, query.feed(), id.member());
     }
 
     private void awaitStreams(Query query, Synced synced) {
@@ -301,6 +316,14 @@ final class Worker {
         @Override
         public List<Integer> silentStreams() {
             return synced.silent();
+        }
+
+        @Override
+        public boolean keep(Reader reader, Collection<Place> places) {
+            if (!query.untilNow()) {
+                site.keptReaders.keep(keyOf(query), reader, places, synced);
+            }
+            return !query.untilNow();
         }
 
         @Override

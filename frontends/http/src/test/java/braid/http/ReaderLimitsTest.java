@@ -15,9 +15,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** One node, with room for about 8,000 subscriptions, whose HTTP has one loop. */
+@TestMethodOrder(OrderAnnotation.class)
 final class ReaderLimitsTest extends FrontendFixture {
     private static final int STREAMS = 250;
 
@@ -26,7 +30,9 @@ final class ReaderLimitsTest extends FrontendFixture {
         return ClusterPlan.of(1).withJavaOptions(List.of("-Xms256m", "-Xmx256m", "-XX:ActiveProcessorCount=1"));
     }
 
+    /** Runs first, since the other tests' workers hold some of the node's room for a while after their last page. */
     @Test
+    @Order(1)
     void aReaderBeyondTheNodesLimitWaitsUntilOthersHangUpAndMissesNothing() {
         createWideTable("wide");
         Stream<String> lines;
