@@ -27,3 +27,7 @@ Only the last was built.
 
 The stop is worked out from the record and the catalog, so a recovery writes to no group. The price is that a restore stops running workers that lost nothing, and new groups until `accept-new`.
 On three real nodes of a busy machine, one command resumed 60 groups in 7.0 s, and 61 in 3.2 s.
+
+## Tests that changed
+
+Tests in which a group went on by itself after a loss now resume it first. The audit demands an error for every group that got a lost change, and accepts a stop unless every partition was spared.

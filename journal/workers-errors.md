@@ -47,8 +47,19 @@ vouch: they refuse to locate a feed's end by an outdated layout.
   that. It then rests for 10 s.
 - A random run's team can hardly show a hidden expiry, since the writes end and the refusal then wins the race. So each run with trims ends by comparing a coordinator's word with real reads.
 
-## What is left
+## Streams that stay open
 
-A wide resize still costs a worker several pages when the nodes lack processor time, and each opens all streams anew. With four such clusters on four shared cores, the longest wait
+A wide resize still cost a worker several pages when the nodes lacked processor time, and each opened all streams anew. With four such clusters on four shared cores, the longest wait
 after going from 400 streams to 600 was 4.0 to 5.7 s, and that of a Java worker 0.4 to 0.9 s. The first pages after it took 0.3 to 0.6 s, and had only part of the changes.
-Holding a page for up to 0.8 s while streams keep arriving gave 3.8 to 7.1 s, and was dropped. A reader that stays open between pages is the next thing to try.
+Holding a page for up to 0.8 s while streams keep arriving gave 3.8 to 7.1 s, and was dropped.
+
+Now a loop keeps a worker's reader for 2 s, and uses it again if every stream stands at its checkpoint. A page also waits for a stream that has just passed a hand-off; before, the hand-off itself counted as its answer.
+The two changes were measured only together, on a busy machine:
+
+| Clusters on four cores | Before | After | A Java worker beside it |
+| --- | --- | --- | --- |
+| One | 0.69 s | 0.29 s | 0.19 s |
+| Two | | 0.45 and 0.59 s | 0.25 and 0.32 s |
+| Four | The 4.0 to 5.7 s above | 0.9 to 1.4 s | 0.5 to 0.9 s |
+
+A full page, and one with `until_now`, still close their reader. So a worker that is behind opens its streams for each page, and its choice of the hindmost can still wait 1 s.
