@@ -10,6 +10,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.PartitionIds;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.JoinedAfter;
@@ -17,6 +18,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Sync;
+import braid.shard.ExpiryCheck;
 import braid.simulation.check.Write;
 import braid.testing.World;
 import java.util.List;
@@ -61,10 +63,31 @@ final class StandingGroup {
         }
         check(told || !hadExpired, "A coordinator did not tell of an expired checkpoint", feed.name(), checkpoints);
         check(
-                !told || checkpoints.stream().anyMatch(this::hasExpired),
+                !told
+                        || hasTrimmedAfter(last.position().stamp())
+                        || checkpoints.stream().anyMatch(this::hasExpired),
                 "A coordinator called a readable checkpoint expired",
                 feed.name(),
                 checkpoints);
+    }
+
+    /** A leader's trim is final, though a follower or a ring of pages may serve the change for a moment longer. */
+    private boolean hasTrimmedAfter(long stamp) {
+        return cluster.history.writes().stream()
+                .filter(write -> write.isPlaced() && write.position().stamp() > stamp)
+                .filter(write -> feed.tables().contains(write.table()))
+                .filter(write -> feed.prefixes().isEmpty()
+                        || feed.prefixes().stream().anyMatch(write.key().text()::startsWith))
+                .anyMatch(write -> write.position().stamp()
+                        <= trimmedThrough(write.table()
+                                .shardOf(PartitionIds.partition(write.position().partition()))));
+    }
+
+    private long trimmedThrough(int shard) {
+        return cluster.leaderOf(shard)
+                .map(leader -> SimCluster.shardOn(leader, shard))
+                .map(ExpiryCheck::trimmedThrough)
+                .orElse(0L);
     }
 
     private boolean hasExpired(Cursor checkpoint) {
