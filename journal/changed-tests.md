@@ -238,7 +238,7 @@ Changes that are not listed are mechanical or stricter.
 | The simulation's sarama without an offset | No looser. The excuse needs a trim or a loss, and such runs had no Kafka group. |
 | The simulation's earliest offset after a loss | As strict. It ignores the era, and still demands position 0. |
 | The simulation's times over HTTP | Stricter, but a time no longer had to follow from its stamp. **Restored** beside the new check. |
-| The simulation's databases | **Needlessly looser.** Every worker named a minimum epoch, which would hide epochs that fall without a restore. |
+| The simulation's databases | **Needlessly looser.** Every worker named a minimum epoch, which would hide epochs that fall without a restore. **Restored:** they name one only after a loss. |
 | `SpreadingTest` | As strict. A deposed leader can now ask through others, so its refusal needs a full cut. |
 | `GivenUpNodesTest`, `UnfinishedTakeoverTest` | As strict. Run without their new steps, each fails in its set-up: the survivor lacks the feed, or has no safe point. |
 | `TwoHistoriesTest`, `WayBackTest`, `LostFactsTest` | Stricter on data, since the salvage must be exact. **Weaker by design** in that nodes no longer rejoin unasked. Two tests went with the files that they were about. |
@@ -251,6 +251,11 @@ Changes that are not listed are mechanical or stricter.
 | The groups' `MemoryTest` | **Looser.** It had allowed about 60 groups too many, and then any number. **Restored** in a second test, with a bound of 50, for nodes that have heard from each other. A faster burst can pass the limit by more. |
 | `LingeringTest` | **Another trade:** exited producers lose nothing, but can keep new clients out. |
 | Twelve other scripts of known issues | Each has an ordinary successor. Those for `acks=0`, Streams and MirrorMaker run on real nodes. Eight are now simulated, which is narrower. |
+| `TwoFailuresTest` | It pins two limits that were expected failures, and also demands that nothing is lost. One was a script on real nodes. |
+| `RestoredGroupsTest`, `LostGroupsTest`, `AbandonedWorkTest`, the audit's `StopCheck` | Stricter on silence: any group that got a lost change must stop. **Looser by design** in that one which lost nothing may stop too. |
+| The simulation's worker whose group was lost | It joins again, and is then owed the error. Its first error is `NOT_FOUND`, so nothing is silent. |
+| `ExpiryTest`, a trim on full disks | The former expected failure passes, and is stricter. A harder case has its name. |
+| `ReaderLimitsTest` | The assertions are the same, but one test must now run first, since workers keep their streams open. |
 
 ### What had been eased in 0.5.0
 
