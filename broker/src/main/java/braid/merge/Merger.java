@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ChangeDates;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -84,6 +86,7 @@ public final class Merger implements PageSource {
     private long lastPageAt = Long.MIN_VALUE / 2;
     private boolean scheduled;
     private boolean resting;
+    private boolean hasDateNotes;
     private boolean closed;
 
     Merger(Mergers mergers, Feed feed, View view, Position after, long earliestAt, Sink sink) {
@@ -177,6 +180,7 @@ public final class Merger implements PageSource {
     }
 
     void onNews(News news) {
+        hasDateNotes |= news.dates() != null;
         boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
         if (busy && !readAhead.isGranted() && claimFullWindows(subscriptions.size())) {
             subscriptions.forEach(subscription -> subscription.widenTo(fullWindow(subscriptions.size())));
@@ -384,17 +388,34 @@ public final class Merger implements PageSource {
                 : last > position.completeStamp() ? Position.endOf(last) : position;
         Position from = position;
         Lineage ofPage = from.equals(to) ? lineage : lineage.withEpoch(epochAt(to.stamp()));
+        ChangeDates dates =
+                pieces.isEmpty() ? ChangeDates.NONE : datesFrom(pieces.get(0).stamp());
         if (bytesToCompress < limit / LARGE_PAGE_DIVISOR) {
-            emit(Page.of(from, to, ofPage, pieces));
+            emit(Page.of(from, to, ofPage, pieces).datedBy(dates));
             return;
         }
         packing = true;
         int begunIn = stretches;
         Futures.whenDone(
                 context.loop(),
-                context.host().calculator().submit(() -> Page.of(from, to, ofPage, pieces)),
+                context.host()
+                        .calculator()
+                        .submit(() -> Page.of(from, to, ofPage, pieces).datedBy(dates)),
                 page -> onPacked(begunIn, page),
                 context.loop()::fail);
+    }
+
+    private ChangeDates datesFrom(long stamp) {
+        List<Dates.Shift> shifts = context.catalog().dates().shifts();
+        if (!hasDateNotes && shifts.isEmpty()) {
+            return ChangeDates.NONE;
+        }
+        List<ChangeDates.OfShard> exceptions = new ArrayList<>();
+        for (ShardSubscription subscription : subscriptions) {
+            subscription.exceptionsTo(context.catalog()).forEach(exceptions::add);
+        }
+        exceptions.removeIf(own -> own.through() < stamp);
+        return new ChangeDates(shifts, exceptions);
     }
 
     private void onPacked(int begunIn, Page page) {

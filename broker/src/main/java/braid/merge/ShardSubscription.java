@@ -1,6 +1,8 @@
 package braid.merge;
 
+import braid.catalog.Catalog;
 import braid.model.BraidException;
+import braid.model.ChangeDates;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Piece;
@@ -10,6 +12,7 @@ import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.Allow;
+import braid.shard.DateNote;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
@@ -17,6 +20,7 @@ import braid.shard.Timeline;
 import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard gives to a merger: its pieces, and how far they are complete. */
 final class ShardSubscription extends IncomingSubscription {
@@ -31,6 +35,7 @@ final class ShardSubscription extends IncomingSubscription {
     private int heldBack;
 
     private long allowed = Stamps.NONE;
+    private @Nullable DateNote dates;
 
     /**
      * Makes a shard subscription for a watch like {@code interest}, whose credit is the most that the shard
@@ -55,6 +60,11 @@ final class ShardSubscription extends IncomingSubscription {
     /** Returns the shard's leader epochs from the shard subscription's start on, as far as it has come. */
     Timeline epochs() {
         return epochs;
+    }
+
+    /** Returns where the changes that have come are not dated as a catalog would have it. */
+    List<ChangeDates.OfShard> exceptionsTo(Catalog catalog) {
+        return dates == null ? List.of() : dates.exceptionsTo(catalog, interest.shard());
     }
 
     /** Returns the stamp of the last piece that waits here or in the shard, or {@link Stamps#NONE}. */
@@ -117,6 +127,7 @@ final class ShardSubscription extends IncomingSubscription {
             news.epochs().forEach(epochs::add);
         }
         answered = true;
+        dates = news.dates() == null ? dates : news.dates();
         pieces.addAll(news.pieces());
         if (news.through() > through()) {
             position = Position.endOf(news.through());

@@ -7,14 +7,15 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
+import braid.model.Dates.Span;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.shard.DateProtocol.AwaitOutcome;
 import braid.shard.DateProtocol.Gaps;
 import braid.shard.DateProtocol.ReadGaps;
 import braid.shard.DateProtocol.SetCeiling;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,9 +38,7 @@ public final class Ceilings {
         shards.serve(SetCeiling.class, (shard, request) -> set(shard, request.stamp()));
         shards.serve(
                 ReadGaps.class,
-                (shard, request) -> shard.close(request.through())
-                        .thenApply(closed ->
-                                new Gaps(shard.marks().gaps.through(shard.logs().lastStamp(), closed))));
+                (shard, request) -> shard.close(request.through()).thenApply(closed -> gapsOf(shard, closed)));
         Runnable lookAtAll = () -> shards.all().forEach(this::look);
         catalog.onChange(() -> {
             if (!catalog.dates().shifts().isEmpty()) {
@@ -49,9 +48,14 @@ public final class Ceilings {
         loop.every(LOOK_MICROS, lookAtAll);
     }
 
+    private Gaps gapsOf(Shard shard, long closed) {
+        Span holding = new Span(shard.dateNote().gapsHoldAfter(catalog, shard.id()), Long.MAX_VALUE);
+        return new Gaps(Span.common(shard.marks().gaps.through(shard.logs().lastStamp(), closed), List.of(holding)));
+    }
+
     /** Only the outcome of its own shift removes a ceiling, so a late request cannot replace one. */
     private CompletableFuture<Done> set(Shard shard, long ceiling) {
-        DateNote note = new DateNote(shard.dateNote().shifts(), ceiling);
+        DateNote note = shard.dateNote().withCeiling(ceiling);
         if (shard.dateNote().hasCeiling()) {
             throw new BraidException(ErrorCode.CONFLICT, "Shard " + shard.id() + " still waits for another shift.");
         }
@@ -77,7 +81,7 @@ public final class Ceilings {
                     loop,
                     outcomeOf(note)
                             .thenCompose(known -> shard.update(
-                                    new DateNote(catalog.dates().shifts(), Stamps.NONE).replacing(version))),
+                                    note.following(catalog, shard.id()).replacing(version))),
                     lifted -> {
                         lifting.remove(shard.id());
                         shard.askToClose();

@@ -1,9 +1,13 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
+import braid.model.ChangeDates;
+import braid.model.ChangeDates.OfShard;
 import braid.model.Dates;
 import braid.model.Stamps;
 import braid.wire.Records;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a shard's log says about {@link Dates}. It is a register.
@@ -13,9 +17,11 @@ import java.util.List;
  * replica applies that before any stamp above.
  *
  * @param ceiling the boundary of a shift whose outcome is not yet noted here, or {@link Stamps#NONE}
+ * @param epoch of the catalog from which the shifts are
+ * @param kept the shifts that earlier notes had and a later catalog lacked, oldest first. They still date the changes of their time
  */
-public record DateNote(List<Dates.Shift> shifts, long ceiling) {
-    static final DateNote NONE = new DateNote(List.of(), Stamps.NONE);
+public record DateNote(List<Dates.Shift> shifts, long ceiling, long epoch, List<OfShard> kept) {
+    static final DateNote NONE = new DateNote(List.of(), Stamps.NONE, 0, List.of());
     static final String KEY = "dates";
 
     /** The room that a ceiling leaves. Stamps that stand still only count up, so it lasts for a billion entries. */
@@ -28,7 +34,63 @@ public record DateNote(List<Dates.Shift> shifts, long ceiling) {
 
     static DateNote in(Registers registers) {
         Registers.Register register = registers.get(KEY);
-        return register == null || register.value() == null ? NONE : Records.decode(DateNote.class, register.value());
+        return register == null || register.value() == null
+                ? NONE
+                : Records.decode(DateNote.class, register.value()).savedAt(register.stamp());
+    }
+
+    /** The shifts that a note replaces apply up to its own entry, whose stamp is not known when it is proposed. */
+    private DateNote savedAt(long stamp) {
+        List<OfShard> ended = kept.stream()
+                .map(old -> new OfShard(old.shard(), Math.min(old.through(), stamp), old.shifts()))
+                .toList();
+        return new DateNote(shifts, ceiling, epoch, ended);
+    }
+
+    DateNote withCeiling(long stamp) {
+        return new DateNote(shifts, stamp, epoch, kept);
+    }
+
+    /** Returns the note with which a shard goes on by a catalog's shifts, and without a ceiling. */
+    DateNote following(Catalog catalog, int shard) {
+        return new DateNote(catalog.dates().shifts(), Stamps.NONE, catalog.epoch(), exceptionsTo(catalog, shard));
+    }
+
+    /** Returns where the shard's changes are not dated as a node's catalog would have it. */
+    public List<OfShard> exceptionsTo(Catalog catalog, int shard) {
+        List<Dates.Shift> known = catalog.dates().shifts();
+        boolean agrees = known.equals(shifts) || (catalog.epoch() >= epoch && known.containsAll(shifts));
+        return agrees
+                ? kept
+                : Stream.concat(kept.stream(), Stream.of(new OfShard(shard, Long.MAX_VALUE, shifts)))
+                        .toList();
+    }
+
+    /** Returns by how much the stamp of one of the shard's changes is ahead of its time. */
+    long leadAt(long stamp, Catalog catalog, int shard) {
+        List<OfShard> exceptions = exceptionsTo(catalog, shard);
+        Dates dates = catalog.dates();
+        return exceptions.isEmpty()
+                ? dates.leadAt(stamp)
+                : new ChangeDates(dates.shifts(), exceptions).leadAt(shard, stamp);
+    }
+
+    /**
+     * Returns the stamp above which the shard's gaps hold. A start by time goes by the catalog, which looks for a change
+     * that a lost shift dates at a lower stamp than it has. No gap may say that there is none.
+     */
+    long gapsHoldAfter(Catalog catalog, int shard) {
+        Dates dates = catalog.dates();
+        long after = Stamps.NONE;
+        for (OfShard own : exceptionsTo(catalog, shard)) {
+            for (Dates.Shift shift : own.shifts()) {
+                if (!dates.shifts().contains(shift)) {
+                    long lower = Math.max(0, shift.leadMillis() - dates.leadAt(own.through()));
+                    after = Math.max(after, own.through() - Stamps.ofMillis(lower));
+                }
+            }
+        }
+        return after;
     }
 
     /** Returns what a change of the note expects to find. */

@@ -6,7 +6,6 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Written;
@@ -90,11 +89,7 @@ final class Leading {
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }
-        answers.computeIfAbsent(proxy, key -> new ArrayList<>())
-                .add(
-                        ack.stamp() == Stamps.NONE
-                                ? ack
-                                : ack.leading(context.catalog().dates().leadAt(ack.stamp())));
+        answers.computeIfAbsent(proxy, key -> new ArrayList<>()).add(ack);
     }
 
     BraidException notLeader(int shard) {

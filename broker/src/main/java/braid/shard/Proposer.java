@@ -310,8 +310,12 @@ final class Proposer {
         if (write.pass != null) {
             leading.gate.leave(write.pass, write.fresh && ack.failure() == null);
         }
-        leading.answer(
-                write.sender, write.batch.sparse() && ack.failure() == null ? withOffsets(ack, write.batch) : ack);
+        Ack placed = write.batch.sparse() && ack.failure() == null ? withOffsets(ack, write.batch) : ack;
+        leading.answer(write.sender, ack.stamp() == Stamps.NONE ? placed : dated(placed));
+    }
+
+    private Ack dated(Ack ack) {
+        return ack.leading(shard.dateNote().leadAt(ack.stamp(), leading.context.catalog(), shard.id()));
     }
 
     /** A frontend cannot work these out, since its node may not have heard of the shard's last recovery. */

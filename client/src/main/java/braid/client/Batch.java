@@ -1,7 +1,6 @@
 package braid.client;
 
 import braid.model.Cursor;
-import braid.model.Dates;
 import braid.model.HandOff;
 import braid.model.Page;
 import braid.model.PageReader;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The next changes of one stream, in order. It may have none, and then only moves the cursor or shows a hand-off. */
 public final class Batch implements Iterable<Change> {
     private final Scan scan;
-    private final Dates dates;
     private final int stream;
     private final long epoch;
     private final Position after;
@@ -23,7 +21,6 @@ public final class Batch implements Iterable<Change> {
 
     Batch(Scan scan, int stream, long epoch, Position after, Page page) {
         this.scan = scan;
-        this.dates = scan.dates();
         this.stream = stream;
         this.epoch = epoch;
         this.after = after;
@@ -63,7 +60,7 @@ public final class Batch implements Iterable<Change> {
     /** Returns the changes as objects, which may be kept and passed to other threads. */
     public List<Change> changes() {
         List<Change> changes = new ArrayList<>();
-        Scan own = scan.with(new PageReader()).open(stream, page, dates, after);
+        Scan own = scan.with(new PageReader()).open(stream, page, after);
         while (own.next()) {
             changes.add(own.toChange());
         }
@@ -77,12 +74,12 @@ public final class Batch implements Iterable<Change> {
 
     /** Returns the changes without allocating for each. Only for the thread that polls. */
     public Scan scan() {
-        return scan.open(stream, page, dates, after);
+        return scan.open(stream, page, after);
     }
 
     /** Scans from a position within the batch, in a buffer that the readers of one thread can share. */
     public Scan scan(PageReader shared, Position from) {
-        return scan.with(shared).open(stream, page, dates, from);
+        return scan.with(shared).open(stream, page, from);
     }
 
     /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */
@@ -108,9 +105,7 @@ public final class Batch implements Iterable<Change> {
         boolean startsInRun = !scan.feed().prefixes().isEmpty()
                 && page.from().completeStamp() < page.from().stamp();
         return (!startsInRun && !page.from().isBefore(position))
-                || scan.with(new PageReader())
-                        .open(stream, page, dates, position)
-                        .next();
+                || scan.with(new PageReader()).open(stream, page, position).next();
     }
 
     boolean holdsStream() {

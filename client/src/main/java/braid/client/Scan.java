@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.ChangeDates;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.Dates;
@@ -9,6 +10,7 @@ import braid.model.Page;
 import braid.model.PageReader;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.Table;
 import java.time.Instant;
 
@@ -18,9 +20,7 @@ public final class Scan {
     private final Feed feed;
     private final boolean firstLayout;
     private volatile Dates dates = Dates.NONE;
-    /** Those that came with the open page. A later page may come from a node that has not heard of the last shift. */
-    private Dates datesOfPage = Dates.NONE;
-
+    private ChangeDates datesOfPage = ChangeDates.NONE;
     private Table table;
     private int stream;
     private Lineage lineage = Lineage.NONE;
@@ -49,8 +49,8 @@ public final class Scan {
         return new Cursor(feed.identity(), ofStream, position, ofHistory, firstLayout);
     }
 
-    Scan open(int ofStream, Page page, Dates ofPage, Position after) {
-        datesOfPage = ofPage;
+    Scan open(int ofStream, Page page, Position after) {
+        datesOfPage = page.dates();
         stream = ofStream;
         lineage = page.lineage();
         changes.open(page, after);
@@ -94,7 +94,10 @@ public final class Scan {
 
     /** Returns when the change was saved, in milliseconds since 1970. */
     public long millis() {
-        return datesOfPage.millisOf(stamp());
+        long lead = datesOfPage.exceptions().isEmpty()
+                ? Dates.leadAt(datesOfPage.shifts(), stamp())
+                : datesOfPage.leadAt(table().shardOf(partition()), stamp());
+        return Stamps.toMillis(stamp()) - lead;
     }
 
     /** Returns a cursor that resumes right after this change. */

@@ -74,6 +74,10 @@ public record Dates(List<Shift> shifts, List<Span> gaps) {
     }
 
     public long leadAt(long stamp) {
+        return leadAt(shifts, stamp);
+    }
+
+    public static long leadAt(List<Shift> shifts, long stamp) {
         for (int i = shifts.size() - 1; i >= 0; i--) {
             if (stamp > shifts.get(i).after) {
                 return shifts.get(i).leadMillis;

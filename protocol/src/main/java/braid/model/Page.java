@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Page {
     private static final int OVERHEAD_BYTES = 128;
 
+    /** Bits of the byte that says which of its rare parts a page has on the wire. */
+    private static final int HAS_HAND_OFF = 1;
+
+    private static final int HAS_DATES = 2;
+
     public static final Fields<Page> FIELDS = new Fields<>() {
         @Override
         public void write(ByteWriter out, Page page) {
@@ -31,10 +36,14 @@ public final class Page {
         @Override
         public Page read(ByteReader in) {
             int start = in.position();
+            Position from = Position.readFrom(in);
+            Position to = Position.readFrom(in);
+            int parts = in.readByte();
             Page page = new Page(
-                    Position.readFrom(in),
-                    Position.readFrom(in),
-                    Records.readNullable(in, HandOff.class),
+                    from,
+                    to,
+                    (parts & HAS_HAND_OFF) == 0 ? null : Records.read(in, HandOff.class),
+                    (parts & HAS_DATES) == 0 ? ChangeDates.NONE : Records.read(in, ChangeDates.class),
                     new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
                     Records.readList(in, Piece.class));
             page.encoded = List.of(new Bytes(in.array(), start, in.position() - start));
@@ -45,6 +54,7 @@ public final class Page {
     private final Position from;
     private final Position to;
     private final @Nullable HandOff handOff;
+    private final ChangeDates dates;
     private final Lineage lineage;
     private final List<Piece> pieces;
     private final int weight;
@@ -61,9 +71,20 @@ public final class Page {
      * @param pieces in stream order
      */
     public Page(Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {
+        this(from, to, handOff, ChangeDates.NONE, lineage, pieces);
+    }
+
+    private Page(
+            Position from,
+            Position to,
+            @Nullable HandOff handOff,
+            ChangeDates dates,
+            Lineage lineage,
+            List<Piece> pieces) {
         this.from = from;
         this.to = to;
         this.handOff = handOff;
+        this.dates = dates;
         this.lineage = lineage;
         this.pieces = pieces;
         this.weight = sum(Piece::storedBytes) + OVERHEAD_BYTES;
@@ -130,11 +151,20 @@ public final class Page {
     /** Returns the page with each piece {@linkplain Piece#quickToExpand quick to expand}. */
     public Page quickToExpand() {
         List<Piece> quick = pieces.stream().map(Piece::quickToExpand).toList();
-        return quick.equals(pieces) ? this : new Page(from, to, handOff, lineage, quick);
+        return quick.equals(pieces) ? this : new Page(from, to, handOff, dates, lineage, quick);
     }
 
     public Page with(Lineage other) {
-        return new Page(from, to, handOff, other, pieces);
+        return new Page(from, to, handOff, dates, other, pieces);
+    }
+
+    /** Returns the dates that its changes had when it was made. What a node knows when it sends the page may differ. */
+    public ChangeDates dates() {
+        return dates;
+    }
+
+    public Page datedBy(ChangeDates other) {
+        return other.equals(dates) ? this : new Page(from, to, handOff, other, lineage, pieces);
     }
 
     /** Returns what the page costs in credit and in buffers. */
@@ -162,6 +192,7 @@ public final class Page {
                 && from.equals(page.from)
                 && to.equals(page.to)
                 && Objects.equals(handOff, page.handOff)
+                && dates.equals(page.dates)
                 && lineage.equals(page.lineage)
                 && pieces.equals(page.pieces);
     }
@@ -190,7 +221,13 @@ public final class Page {
         ByteWriter out = ByteWriter.gathering();
         from.writeTo(out);
         to.writeTo(out);
-        Records.writeNullable(out, HandOff.class, handOff);
+        out.writeByte((handOff == null ? 0 : HAS_HAND_OFF) | (dates.isEmpty() ? 0 : HAS_DATES));
+        if (handOff != null) {
+            Records.write(out, HandOff.class, handOff);
+        }
+        if (!dates.isEmpty()) {
+            Records.write(out, ChangeDates.class, dates);
+        }
         out.writeSigned(lineage.recoveries());
         out.writeSigned(lineage.leaderEpoch());
         out.writeSigned(lineage.earliestAt());

@@ -8,6 +8,7 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import braid.client.Start;
 import braid.shard.DateProtocol.SetCeiling;
 import braid.shard.ShardProtocol.Close;
 import braid.testing.SimHost;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every read of a change shows the same time, whatever happens while the clocks' going back is recorded. */
@@ -109,8 +111,7 @@ final class OneTimeTest extends Story {
         network.intercept(null);
     }
 
-    /** Their own shard loses nothing, but takes the recovered catalog's dates for its own. */
-    @ExpectedToFail
+    @Test
     void changesKeepTheirTimesThoughARecoveryOfTheCatalogLosesTheShift() {
         startADayAhead(6);
         assertThat(cluster.replicasOf(SHARDS - 1)).containsExactlyInAnyOrder(node(3), node(4), node(5));
@@ -129,11 +130,65 @@ final class OneTimeTest extends Story {
         cluster.nodes.forEach(SimNode::startIfDown);
         awaitHealth();
 
-        assertThat(timesThrough(operator))
-                .hasSize(SHARDS + 1)
-                .last()
-                .as(ExpectedToFail.SYMPTOM)
-                .isEqualTo(acknowledged);
+        assertThat(timesThrough(operator)).hasSize(SHARDS + 1).last().isEqualTo(acknowledged);
+    }
+
+    /** After a step of 40 s, the shards on either side of the recovery use the same stamps for different times. */
+    @ParameterizedTest
+    @CsvSource({"40, false", "40, true", "86400, false", "86400, true"})
+    void bothSidesOfARecoveryThatLosesAShiftKeepTheirTimes(int secondsBack, boolean othersRunOn) {
+        start(6, SHARDS, 60, 1);
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofSeconds(secondsBack)));
+        pass(3);
+        List<Instant> acknowledged = new ArrayList<>();
+        IntStream.range(0, SHARDS).forEach(shard -> acknowledged.add(put(cluster.operator, shard)));
+        node(0).host.kill();
+        pass(11);
+        setAllClocks(0);
+        await(this::isShiftRecorded);
+        pass(1);
+        Instant afterTheShift = put(cluster.operator, SHARDS - 1);
+        acknowledged.add(afterTheShift);
+        pass(45);
+        acknowledged.add(put(cluster.operator, SHARDS - 1));
+
+        SimHost admin = cluster.newHost("admin");
+        for (SimNode other : cluster.nodes.subList(1, 6)) {
+            network.cut(node(0).name(), other.name());
+            network.cut(admin.name(), other.name());
+            if (!othersRunOn || other.id() < 3) {
+                other.host.kill();
+            }
+        }
+        node(0).restart();
+        pass(4);
+        BraidClient operator = cluster.client(admin);
+        world.await(ForcedRecovery.ofShard(operator.admin(), Catalog.SHARD));
+        world.await(ForcedRecovery.ofShard(operator.admin(), 0));
+        acknowledged.add(put(operator, 0));
+        if (othersRunOn) {
+            acknowledged.add(put(cluster.operator, SHARDS - 1));
+        }
+        network.heal();
+        cluster.nodes.forEach(SimNode::startIfDown);
+        for (int i = 0; i < 40; i++) {
+            acknowledged.add(put(operator, i % 2 == 0 ? SHARDS - 1 : 0));
+        }
+        awaitHealth();
+        assertThat(timesThrough(operator)).containsExactlyInAnyOrderElementsOf(acknowledged);
+
+        pass(15);
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(timesThrough(operator)).containsExactlyInAnyOrderElementsOf(acknowledged);
+        assertThat(timesOf(operator, ReadOptions.feed("changes").from(Start.at(afterTheShift))))
+                .containsAll(acknowledged.subList(SHARDS, acknowledged.size()));
+        Instant now = Instant.ofEpochMilli(admin.loop().wallMicros() / 1000);
+        assertThat(put(operator, SHARDS - 1)).isBetween(now.minusSeconds(1), now.plusSeconds(2));
+    }
+
+    private Instant put(BraidClient client, int shard) {
+        return world.await(client.writer().put("orders", keyIn(shard), "v")).time();
     }
 
     private void startADayAhead(int nodes) {
@@ -167,9 +222,12 @@ final class OneTimeTest extends Story {
     }
 
     private List<Instant> timesThrough(BraidClient client) {
+        return timesOf(client, ReadOptions.feed("changes"));
+    }
+
+    private List<Instant> timesOf(BraidClient client, ReadOptions options) {
         List<Instant> times = new ArrayList<>();
-        try (Reader reader =
-                world.await(client.openReader(ReadOptions.feed("changes").untilNow()))) {
+        try (Reader reader = world.await(client.openReader(options.untilNow()))) {
             await(() -> {
                 for (var batch = reader.poll(); batch != null; batch = reader.poll()) {
                     batch.changes().stream().map(Change::time).forEach(times::add);
