@@ -17,4 +17,12 @@ by a reader or a refill, when another replica might be gone.
 
 The last two are both applied, and the larger counts. The old pace stays as the floor. None of the others was built.
 
-The price is reading three times what a busy node stores: about 3 MB/s on Tidewell (computed). `ScrubTest` damages new files under either limit.
+The price is reading three times what a busy node stores. `ScrubTest` damages new files under either limit, and fails with the old pace.
+
+## Wrong guesses
+
+- I took the cost for negligible, from the 1 MB/s of a node among 48. On three nodes, a build with this and the other fixes used 2.91-3.03 server cores against 2.60-2.82.
+  Finding one window of the open file read all that file's directories, twice. A hurried step now checks 16 windows for one look, and hurries for a fifth of each second at most.
+  [The costs](costs-of-060.md) has the runs before and after; the scrub's share was not measured alone.
+- The rest of ten minutes began when a pass ended. Once passes could begin early, a file that had just been checked waited for the pass's remainder and the rest, and `KeptJournalTest` failed.
+  Passes now begin ten minutes apart.

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  */
 final class Scrub {
     private static final long FIRST_PASS_MICROS = 30_000_000;
-    private static final long REST_MICROS = 600_000_000;
+    private static final long PASSES_APART_MICROS = 600_000_000;
     private static final long LONGEST_PASS_MILLIS = 86_400_000;
 
     /** At this pace a pass reaches the growing end once the history has grown by half. */
@@ -47,6 +47,7 @@ final class Scrub {
         long stamp;
 
         int part;
+        long firstReadMicros = Long.MAX_VALUE;
         long windowsRead;
         long bytesRead;
 
@@ -116,6 +117,7 @@ final class Scrub {
 
     private void step(Pass pass) {
         pass.dueMicros = loop.nowMicros();
+        pass.firstReadMicros = Math.min(pass.firstReadMicros, pass.dueMicros);
         if (pass.stamp < pass.history.trimmedThrough()) {
             pass.moveTo(pass.history.trimmedThrough());
         }
@@ -151,6 +153,8 @@ final class Scrub {
     }
 
     private void finish(Pass pass) {
-        passes.put(pass.shard, new Pass(pass.shard, pass.history, loop.nowMicros(), REST_MICROS));
+        long now = loop.nowMicros();
+        long restMicros = Math.max(0, pass.firstReadMicros + PASSES_APART_MICROS - now);
+        passes.put(pass.shard, new Pass(pass.shard, pass.history, now, restMicros));
     }
 }
