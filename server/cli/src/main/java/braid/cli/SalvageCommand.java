@@ -94,6 +94,11 @@ final class SalvageCommand extends BraidCommand {
             parts.add("The cluster's catalog lacks these. Repeat the commands that made them.\n  "
                     + String.join("\n  ", missing.catalog));
         }
+        if (missing.catalog.stream().anyMatch(line -> line.startsWith("table "))) {
+            parts.add(
+                    "A lost table's changes are also in the shards that this folder lacks, until retention passes. Stop a node"
+                            + " of each such shard for a moment, and salvage the table there by its #id.");
+        }
         if (!parts.isEmpty() || missing.uncompared.isEmpty()) {
             output().print(
                             missing,

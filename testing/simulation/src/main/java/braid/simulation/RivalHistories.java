@@ -10,10 +10,14 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.control.LeftOutFolder;
+import braid.model.ChangeFormat;
 import braid.model.Feed;
+import braid.model.Position;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.testing.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +36,7 @@ import java.util.stream.IntStream;
  *
  * <p>Every acknowledged change must end up either in its table or in what the operator salvages before giving a consent, and not in both.
  */
-final class RivalHistories {
+final class RivalHistories implements Salvager {
     private static final List<String> NAMES = List.of("orders", "payments", "letters");
 
     private final World world;
@@ -45,6 +49,7 @@ final class RivalHistories {
 
     private final Set<String> salvaged = new TreeSet<>();
     private int writes;
+    private boolean toldOfALostTable;
 
     private RivalHistories(long seed, Consumer<String> story) {
         world = new World(seed);
@@ -57,15 +62,23 @@ final class RivalHistories {
                         random.nextInt(2, 5),
                         Policy.DEFAULT,
                         Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
-        cluster.nodes.forEach(node -> node.standByTheLastRecovery(log, (table, position, change) -> {
-            String key = change.key().text();
-            check(
-                    key.startsWith(table + "/") || table.startsWith(LeftOutFolder.UNNAMED),
-                    "A change was salvaged for another table",
-                    key,
-                    table);
-            salvaged.add(key);
-        }));
+        cluster.nodes.forEach(node -> node.standByTheLastRecovery(log, this));
+    }
+
+    @Override
+    public void take(String table, Position position, ChangeFormat change) {
+        String key = change.key().text();
+        check(
+                key.startsWith(table + "/") || table.startsWith(LeftOutFolder.UNNAMED),
+                "A change was salvaged for another table",
+                key,
+                table);
+        salvaged.add(key);
+    }
+
+    @Override
+    public void onLostTable() {
+        toldOfALostTable = true;
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -148,12 +161,30 @@ final class RivalHistories {
     /** After two recoveries, a node may give up its history before the cluster comes to follow that on another node. */
     private void verify(boolean recoveredTwice) {
         Set<String> read = readAll();
+        if (toldOfALostTable) {
+            cluster.nodes.forEach(this::salvageUnnamedTables);
+        }
         Set<String> gone = new TreeSet<>(acknowledged);
         gone.removeAll(read);
         gone.removeAll(salvaged);
         check(gone.isEmpty(), "Acknowledged changes were deleted without a chance to salvage them", gone);
         read.retainAll(salvaged);
         check(recoveredTwice || read.isEmpty(), "Changes were salvaged that the cluster has", read);
+    }
+
+    private void salvageUnnamedTables(SimNode node) {
+        node.host.crash();
+        node.host.restart();
+        Salvager unnamed = (table, position, change) -> {
+            if (table.startsWith(LeftOutFolder.UNNAMED)) {
+                take(table, position, change);
+            }
+        };
+        try {
+            unnamed.takeAll(new LeftOutFolder(node.host.disk(), shard -> true));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Set<String> readAll() {

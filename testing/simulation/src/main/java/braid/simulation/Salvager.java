@@ -14,6 +14,9 @@ import java.util.List;
 interface Salvager {
     void take(String table, Position position, ChangeFormat change);
 
+    /** The command has named a lost table, and said that nodes which have not stopped can have changes of it. */
+    default void onLostTable() {}
+
     /** Reads the folder of a node that has stopped for consent, which must have had a reason. */
     default void salvage(Disk disk) throws IOException {
         LeftOutFolder folder = new LeftOutFolder(disk, shard -> true);
@@ -25,6 +28,9 @@ interface Salvager {
 
     /** Returns whether there were any changes. */
     default boolean takeAll(LeftOutFolder folder) throws IOException {
+        if (folder.missingRecords().stream().anyMatch(line -> line.startsWith("table "))) {
+            onLostTable();
+        }
         List<String> tables = folder.count().stream()
                 .flatMap(shard -> shard.tables().keySet().stream())
                 .distinct()
