@@ -16,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
 final class Consent {
     static final String FILE = "accept-recovery";
 
+    /** An empty file that a node deletes when it stops for a consent. Unlike saving the comparisons, that needs no room. */
+    private static final String NOT_ASKED = "no-consent-asked";
+
     private final Host host;
+    private final boolean asked;
     private Map<Integer, Comparison> shown;
     private boolean given;
 
@@ -27,6 +31,8 @@ final class Consent {
         shown = Comparison.load(disk);
         try {
             given = disk.list(FILE).contains(FILE);
+            asked = disk.list(NOT_ASKED).isEmpty();
+            markNotAsked();
             if (given) {
                 disk.delete(FILE);
                 disk.syncFolder();
@@ -53,12 +59,28 @@ final class Consent {
     /** A node whose disk is full could not save what it had stopped for, and may get room only by giving that up. */
     boolean covers(Comparison now, boolean diskFull) {
         Comparison then = shown.get(now.shard());
-        return given && (shown.isEmpty() ? diskFull : then != null && then.keptThrough() <= now.keptThrough());
+        return given && (shown.isEmpty() ? asked && diskFull : then != null && then.keptThrough() <= now.keptThrough());
     }
 
     /** Saves what a consent at the next start will be about. Yields false if there was no room. */
     CompletableFuture<Boolean> askFor(List<Comparison> comparisons) {
-        return host.worker("catalog").submit(() -> Comparison.save(host.disk(), comparisons));
+        return host.worker("catalog").submit(() -> {
+            if (comparisons.isEmpty()) {
+                markNotAsked();
+            } else {
+                host.disk().delete(NOT_ASKED);
+            }
+            return Comparison.save(host.disk(), comparisons);
+        });
+    }
+
+    /** Saves only that the node is stopping for a consent. */
+    void askWithoutRoom() {
+        var unused = host.worker("catalog").submit(() -> {
+            host.disk().delete(NOT_ASKED);
+            host.disk().syncFolder();
+            return true;
+        });
     }
 
     /** The node has rejoined, so a later recovery needs a new consent. */
@@ -66,5 +88,13 @@ final class Consent {
         given = false;
         shown = Map.of();
         var unused = askFor(List.of());
+    }
+
+    private void markNotAsked() throws IOException {
+        try {
+            host.disk().create(NOT_ASKED).close();
+        } catch (Disk.FullException noRoom) {
+            // It is made when the node has rejoined, or at its next start.
+        }
     }
 }

@@ -291,6 +291,9 @@ final class ReplicaDisposer {
     private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
         stopping = true;
         BraidException why = conflict(lacking, census);
+        if (replicas.isDiskFull()) {
+            consent.askWithoutRoom();
+        }
         CompletableFuture<Boolean> saved =
                 catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
         CompletableFuture<Boolean> both =

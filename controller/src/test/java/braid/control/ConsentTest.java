@@ -75,6 +75,20 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
     }
 
+    @Test
+    void norIsItOneOnAFullDiskUntilTheNodeHasStopped() {
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.host(1).disk().fill(100_000);
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"db1:7400", "db1:7500"})
     void aNodeThatWasRemovedMeanwhileCanBeSalvaged(String address) {
