@@ -245,6 +245,15 @@ final class Founders {
             return "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
                     .formatted(catalog.clusterOfFolder(), addresses);
         }
+        if (catalog.hasNamedRestore()) {
+            // The restore may have served writes, and been killed before this node's copy of the catalog recorded it.
+            return ("This data folder was restored as history '%s', and most of the founders %s are of '%s'. Keep this folder:"
+                            + " it may have the only copy of writes since the restore. To finish the restore, stop the nodes of the"
+                            + " other history, and start this one again. Nodes that are still to be restored need the same name"
+                            + " from 'braid node restore'. Before you give this folder up instead, get its changes with"
+                            + " 'braid node salvage FOLDER --table NAME --all'.")
+                    .formatted(catalog.historyName(), addresses, otherHistory);
+        }
         return ("This data folder is of history '%s', and the founders %s are of '%s': only one side was restored under its"
                         + " name. The folder is kept. To join the founders, start on an empty one. To finish a restore, put"
                         + " the backup in place on every node, and give all the same name with 'braid node restore'.")

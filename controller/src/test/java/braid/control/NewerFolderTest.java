@@ -179,6 +179,34 @@ class NewerFolderTest {
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
     }
 
+    @Test
+    void aFounderThatIsOutvotedBeforeItHasSavedItsRestoreIsToldHowToFinishIt() {
+        changeCatalog();
+        cluster.kill(0, 1, 2, 3);
+        cluster.host(0).disk().copyIn(backup.get(0));
+        cluster.nameRestore("second", 0);
+        start(0);
+        var operator = cluster.connect(0);
+        var unused = ForcedRecovery.ofAll(operator.admin());
+        cluster.world.runUntil(() -> !cluster.copy(0).hasNamedRestore());
+        cluster.kill(0);
+        operator.close();
+        start(1, 2);
+        start(0);
+
+        assertThat(cluster.refusals.remove("db0"))
+                .hasMessageContaining("Keep this folder")
+                .hasMessageContaining("braid node salvage");
+
+        cluster.kill(1, 2);
+        start(0);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        List<String> keys = cluster.write("orders", "since", 10);
+        start(1, 2);
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
     private void changeCatalog() {
         cluster.await(admin.resize("orders", 8));
         cluster.await(admin.createTable("lost", 48, "", 1));
