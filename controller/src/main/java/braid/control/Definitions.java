@@ -223,6 +223,11 @@ final class Definitions {
 
     private static void checkPrefix(Table table, String prefix) {
         require(
+                !table.pinned(),
+                "Table '%s' is partitioned by its producers, so the keys of a prefix may be in any partition. A"
+                        + " prefix feed needs tables made with --partition-by prefix:DELIMITER.",
+                table.name());
+        require(
                 !table.delimiter().isEmpty(),
                 "Table '%s' is partitioned by the whole key, so the keys of a prefix are in all its partitions. A"
                         + " prefix feed needs tables made with --partition-by prefix:DELIMITER.",

@@ -36,6 +36,14 @@ class DefinitionsTest {
     }
 
     @Test
+    void prefixFeedOverAPinnedTableIsRefusedForItsTrueReason() {
+        cluster.await(admin.createPinnedTable("events", 4));
+
+        assertThat(cluster.refusal(admin.createFeed("seven", List.of("events"), List.of("wh7/"), 0)))
+                .hasMessageContaining("partitioned by its producers");
+    }
+
+    @Test
     void feedMadeLaterReadsTheHistoryOfItsTablesOrPrefixes() {
         cluster.await(admin.createTable("orders", 100, "/", 0));
         cluster.await(admin.createTable("stock", 50, "/", 0));
