@@ -32,8 +32,12 @@ final class GivenStarts {
         return term;
     }
 
+    boolean isSettled(long nowMicros) {
+        return nowMicros >= settledAtMicros;
+    }
+
     void note(long reader, PartitionSet partitions, long stamp, long nowMicros) {
-        if (nowMicros >= settledAtMicros) {
+        if (isSettled(nowMicros)) {
             stamps.merge(new Key(reader, partitions), stamp, Math::max);
         }
         if (stamps.size() > MAX_REMEMBERED) {

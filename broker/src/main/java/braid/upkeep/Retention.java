@@ -161,8 +161,15 @@ final class Retention {
                         new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
     }
 
-    /** Of a reader that this leader does not remember, it must assume that it knows the present start. */
+    /**
+     * Of a reader that this leader does not remember, it must assume that it knows the present start. A new leader has yet to
+     * hear which ended files that passes over.
+     */
     CompletableFuture<Stamped> givenEarliest(Shard shard, GivenEarliest request) {
+        if (shard.logs().history().hasEndedFiles()
+                && !givenStartsOf(shard).isSettled(context.loop().nowMicros())) {
+            return Futures.refused(ErrorCode.BUSY, "The shard's new leader has yet to hear what has passed retention.");
+        }
         Long given = givenStartsOf(shard).of(request.reader(), request.partitions());
         return given != null
                 ? shard.logs()

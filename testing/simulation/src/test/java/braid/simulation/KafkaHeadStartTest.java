@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -44,6 +45,7 @@ final class KafkaHeadStartTest extends Story {
     private static final String GROUP = "team";
 
     private SimKafkaClient kafka;
+    private int bootstrapNode;
     private int generation;
     private String member = "";
 
@@ -80,6 +82,47 @@ final class KafkaHeadStartTest extends Story {
     }
 
     @Test
+    void soDoesOneThatHasYetToHearWhatHasPassedRetention() {
+        readWhileTheRecordsLapse();
+        assertThat(earliest()).isEqualTo(10);
+
+        int leader = leader();
+        cluster.nodes.get(leader).host.kill();
+        cluster.nodes.get(leader).restart();
+        assertThat(beginning(Goal.FIRST_KEPT)).isZero();
+
+        Errors answer = commit(12);
+        for (int retry = 0; retry < 20 && answer.exception() instanceof RetriableException; retry++) {
+            world.runFor(Duration.ofMillis(200));
+            answer = commit(12);
+        }
+        assertThat(answer).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    /** History does not age while its node is down, so the two replicas that remain do not agree that it has passed retention. */
+    @ExpectedToFail
+    void soDoesOneWhoseBeginningLiesBeforeTheLastLeaders() {
+        readWhileTheRecordsLapse(() -> {
+            SimNode follower = cluster.nodes.get((leader() + 1) % 3);
+            pass(600);
+            follower.host.kill();
+            pass(60);
+            follower.restart();
+            pass(1240);
+        });
+        assertThat(earliest()).isEqualTo(10);
+
+        SimNode leader = cluster.nodes.get(leader());
+        leader.host.kill();
+        pass(10);
+        bootstrapNode = (cluster.nodes.indexOf(leader) + 1) % 3;
+
+        Errors answer = commit(12);
+        assertThat(answer).isIn(Errors.NONE, Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(answer).as(ExpectedToFail.SYMPTOM).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    @Test
     void memberThatTheTrimOvertakesIsStopped() {
         readWhileTheRecordsLapse();
 
@@ -89,12 +132,24 @@ final class KafkaHeadStartTest extends Story {
         assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
+    private int leader() {
+        return world.await(cluster.operator.admin().status()).shards().stream()
+                .filter(shard -> shard.shard() == 0)
+                .findAny()
+                .orElseThrow()
+                .leader();
+    }
+
     private void readWhileTheRecordsLapse() {
+        readWhileTheRecordsLapse(() -> pass(1900));
+    }
+
+    private void readWhileTheRecordsLapse(Runnable ageing) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(2000)), SMALL), 20, 1);
         kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         kafka.introduceAs("sarama");
         save(10, i -> "key");
-        pass(1900);
+        ageing.run();
         save(2, i -> "key");
         join();
         assertThat(earliest()).isZero();
@@ -167,7 +222,8 @@ final class KafkaHeadStartTest extends Story {
 
     private <R extends ApiMessage> R call(ApiMessage request, int version, Class<R> reply) {
         var find = new FindCoordinatorRequestData().setKey(GROUP);
-        var found = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class));
+        var found = world.await(
+                kafka.call(SimNode.kafkaAddressOf(bootstrapNode), find, 3, FindCoordinatorResponseData.class));
         return world.await(kafka.call(SimNode.kafkaAddressOf(found.nodeId()), request, version, reply));
     }
 }
