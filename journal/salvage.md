@@ -45,7 +45,7 @@ Each was found by reading, and then shown by a test. The first two were also sho
 
 | Order of events | What happened | Now |
 | --- | --- | --- |
-| `accept-recovery` is made in the folder of a running node, as by a command sent to all hosts. Later that node dies and is left out. | With no `left-out` file the consent covered everything. The node deleted 30 acknowledged writes, and never stopped. | A consent covers only saved comparisons. The exception is a full disk, which cannot save them. |
+| `accept-recovery` is made in the folder of a running node, as by a command sent to all hosts. Later that node dies and is left out. | With no `left-out` file the consent covered everything. The node deleted 30 acknowledged writes, and never stopped. | A consent covers only saved comparisons. A full disk cannot save them, so there it counts only once a stop has deleted the file `no-consent-asked`. Having the running node delete stray consents would miss one that is made while it is down. |
 | The operator removes the dead nodes after the recovery. One returns. | It stopped as removed before it had compared, and asked for an empty folder. The salvage asked for another start. | It compares first. |
 | The survivor has lost a history file. A node returns with an equal log. | Equal ids were taken for equal data, so the last sound copy of the file went. | It stays set aside while no present replica is whole. Repairs do not use it, since its files can differ after the fork. Damage that nobody has found yet is not covered. |
 
