@@ -99,9 +99,14 @@ final class Group {
         return phase;
     }
 
-    /** See {@link braid.protocol.GroupProtocol.KafkaGroup}. */
+    /**
+     * See {@link braid.protocol.GroupProtocol.KafkaGroup}. A member whose program does not see the errors of fetches learns
+     * nothing of a loss from its offsets, so it always counts as having forgotten them, and is told by a refused join.
+     */
     long forgottenBefore() {
-        return forgottenBefore;
+        return members.values().stream().anyMatch(member -> member.profile.mayHideFetchErrors())
+                ? Long.MAX_VALUE
+                : forgottenBefore;
     }
 
     boolean wasDoubted() {

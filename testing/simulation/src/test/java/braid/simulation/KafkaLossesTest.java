@@ -4,10 +4,12 @@ import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.group.Groups;
+import braid.model.View;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,25 @@ final class KafkaLossesTest extends Story {
 
         assertThat(team.committed()[0]).as("%s", successor).isEqualTo(1);
         await(() -> team.committed()[0] > LEAST_JUMP);
+    }
+
+    /** Its fetch is refused, which sarama only logs. The backup has its membership, and an offset that is sound. */
+    @Test
+    void saramaMemberThatKeptItsPlaceThroughARestoreIsToldAndThenGoesOn() {
+        startReading(Client.SARAMA);
+        var copies = backUp();
+        var loss = cluster.history.expectRestore();
+        put();
+        await(() -> team.committed()[0] == 2);
+        loss.onHistoryEnded();
+        restore(copies, Duration.ZERO);
+        put();
+
+        await(() -> team.log().isTold());
+
+        assertThat(team.committed()[0]).isEqualTo(2);
+        await(() -> team.committed()[0] > LEAST_JUMP);
+        cluster.history.settle(readToEnd(reader()).readingOf(View.WHOLE_FEED), 0);
     }
 
     /** Spark plans a batch of limited size by adding to the offset that it has reached. */
