@@ -45,3 +45,13 @@ The first guess, a shared flow that ends all its readers, was wrong.
 **Left.** A reader that comes before the note is saved, or after a crash has lost it, is still refused.
 
 **Test.** `ExpiryTest.norIfItIsTrimmedOnFullDisks`, written after the fix from the story that had been expected to fail. That one now loses the note in a power cut.
+
+## A sarama group stood still after a restore, with no error (2202040 at a61d343c)
+
+**Cause.** The backup had the membership, so the member's heartbeats were accepted. A member that has not joined since the safe point was left to learn of the loss from its fetches, whose errors
+sarama only logs. The heartbeat's check looks at the stored offsets, which had gone back to sound ones. sarama 1.22 did the same on a real node.
+
+**Fix.** A group with a member that may hide the errors of fetches must always join again, and that join is refused. The price is that error also for such a group that lost nothing.
+To spare it, the node that refuses a fetch would have to tell the coordinator, but a fetch names no group.
+
+**Test.** `KafkaLossesTest.saramaMemberThatKeptItsPlaceThroughARestoreIsToldAndThenGoesOn`.
