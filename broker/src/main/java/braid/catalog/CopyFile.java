@@ -3,7 +3,7 @@ package braid.catalog;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.NumbersFile;
-import braid.host.Salvage;
+import braid.host.UnreadablePages;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -99,7 +99,7 @@ final class CopyFile {
         Bytes bytes;
         try (Disk.File file = disk.open(NAME)) {
             bytes = Bytes.of(new byte[Math.toIntExact(file.size())]);
-            Salvage.read(file, 0, bytes.array());
+            UnreadablePages.read(file, 0, bytes.array());
         } catch (NoSuchFileException neverSaved) {
             return null;
         }

@@ -1,7 +1,7 @@
 package braid.fanout;
 
 import braid.host.Loop;
-import braid.merge.Openings;
+import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
@@ -31,7 +31,7 @@ final class Flow implements PageSource.Sink {
     /** So many readers save several times the CPU that repacking a page once costs here. See journal/codec.md. */
     private static final int WORTH_REPACKING = 8;
 
-    final Topic topic;
+    final FlowKey topic;
     final SharedRead sharedRead;
 
     final Ring ring;
@@ -58,7 +58,7 @@ final class Flow implements PageSource.Sink {
 
     Flow(
             Flows flows,
-            Topic topic,
+            FlowKey topic,
             SharedRead sharedRead,
             Position start,
             Function<PageSource.Sink, PageSource> sources) {
@@ -82,7 +82,7 @@ final class Flow implements PageSource.Sink {
                 return 0;
             }
             source.open();
-            return Openings.SUBSCRIPTION_MICROS;
+            return OpeningPacer.SUBSCRIPTION_MICROS;
         });
     }
 

@@ -1,7 +1,7 @@
 package braid.fanout;
 
 import braid.host.Loop;
-import braid.merge.Openings;
+import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Dates;
@@ -47,16 +47,16 @@ final class Flows {
 
     /** Makes the source of a new flow. */
     interface Sources {
-        PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
+        PageSource create(Feed feed, FlowKey topic, Position after, PageSource.Sink sink);
     }
 
     final PageDispatcher dispatcher;
     final LossJudge judge;
-    final Openings openings;
+    final OpeningPacer openings;
 
     private final NodeContext context;
     private final Sources sources;
-    private final Map<Topic, SharedRead> sharedReads = new HashMap<>();
+    private final Map<FlowKey, SharedRead> sharedReads = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
@@ -72,7 +72,7 @@ final class Flows {
     private boolean placingSoon;
     private Loop.@Nullable Timer crowdTimer;
 
-    Flows(NodeContext context, Openings openings, Sources sources) {
+    Flows(NodeContext context, OpeningPacer openings, Sources sources) {
         this.openings = openings;
         this.context = context;
         this.sources = sources;
@@ -197,11 +197,11 @@ final class Flows {
         return all.stream().filter(flow -> !flow.hasSubscribers()).toList();
     }
 
-    private SharedRead sharedReadOf(Topic topic) {
+    private SharedRead sharedReadOf(FlowKey topic) {
         return sharedReads.computeIfAbsent(topic, key -> new SharedRead());
     }
 
-    private void dropIfEmpty(Topic topic) {
+    private void dropIfEmpty(FlowKey topic) {
         sharedReads.computeIfPresent(
                 topic,
                 (key, sharedRead) -> sharedRead.flows.isEmpty() && sharedRead.waiting.isEmpty() ? null : sharedRead);
@@ -230,7 +230,7 @@ final class Flows {
      * A relayed flow waits for a merger's flow, which may be on this very node. If it could take that one's place, both
      * would wait for ever.
      */
-    private boolean hasPlaceFor(Topic topic) {
+    private boolean hasPlaceFor(FlowKey topic) {
         return trailing.size() < MAX_TRAILING
                 || (!topic.relayed()
                         && trailing.stream()

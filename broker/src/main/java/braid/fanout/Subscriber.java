@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader of one view. All that a node holds for it is its position and its credit. */
 final class Subscriber extends OutgoingSubscription {
     /** It changes only while the subscriber has no flow. */
-    Topic topic;
+    FlowKey topic;
 
     final long subscribedAt;
     final long openedAt;
@@ -44,7 +44,7 @@ final class Subscriber extends OutgoingSubscription {
         this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
         this.lineage = request.lineage().at(request.after());
         this.hadEpoch = lineage.hasEpoch();
-        this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
+        this.topic = new FlowKey(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.dispatcher.wallMicros();
         this.openedAt = flows.now();
         this.position = request.after();
@@ -119,7 +119,7 @@ final class Subscriber extends OutgoingSubscription {
         from.onReached(position);
         if (lineage.earliestAt() != topic.earliestAt() && flow == from) {
             moveTo(null); // From here on it can share the flows of all other readers.
-            topic = new Topic(topic.view(), lineage.earliestAt(), topic.relayed());
+            topic = new FlowKey(topic.view(), lineage.earliestAt(), topic.relayed());
             flows.queue(this);
         }
     }

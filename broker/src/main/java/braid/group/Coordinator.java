@@ -38,7 +38,7 @@ final class Coordinator {
     final StopRule stops;
     final Shard shard;
     private final NodeContext context;
-    private final Passes passes;
+    private final TicketIssuer passes;
     private final UncommittedWatch uncommitted;
     final Sessions sessions = new Sessions(member -> answer(member, true));
 
@@ -53,7 +53,7 @@ final class Coordinator {
             NodeContext context,
             Shard shard,
             String name,
-            Passes passes,
+            TicketIssuer passes,
             GroupRoom room,
             DecodedGroups decoded,
             FeedEnds ends) {
@@ -98,7 +98,7 @@ final class Coordinator {
     }
 
     /** Makes a client's edit, if its token may do that to the group as it is by then. */
-    CompletableFuture<Void> edit(Permit permit, GroupRegister.Edit edit) {
+    CompletableFuture<Void> edit(GroupAuthorizer permit, GroupRegister.Edit edit) {
         return register.edit(group -> {
             permit.check(group);
             GroupRecord edited = edit.apply(group);
@@ -106,7 +106,7 @@ final class Coordinator {
         });
     }
 
-    CompletableFuture<Synced> join(Join join, Feed feed, Permit permit) {
+    CompletableFuture<Synced> join(Join join, Feed feed, GroupAuthorizer permit) {
         return edit(permit, group -> {
                     GroupRecord joined = Edits.join(group, join, feed, permit.owner());
                     stops.requireNotStopped(group);
@@ -264,7 +264,7 @@ final class Coordinator {
         Feed feed = context.catalog().feed(group.feed().id());
         return feed == null || group.kind() == Kind.KAFKA
                 ? group
-                : Sharing.apply(group, feed, group.epochAt(shard.nextStamp() - 1));
+                : StreamAssignor.apply(group, feed, group.epochAt(shard.nextStamp() - 1));
     }
 
     /**

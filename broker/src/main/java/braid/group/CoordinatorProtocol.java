@@ -20,7 +20,7 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
     /**
      * Answered as the request itself is.
      *
-     * @param caller the client's token, as in {@link Permit}
+     * @param caller the client's token, as in {@link GroupAuthorizer}
      * @param fromMemory a group is shown without the write which proves that this node still leads
      */
     @Tag(200)

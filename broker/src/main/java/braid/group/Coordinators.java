@@ -23,9 +23,9 @@ final class Coordinators implements Shards.Observer {
     private final NodeContext context;
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
-    private final Passes passes = new Passes();
+    private final TicketIssuer passes = new TicketIssuer();
     private final Set<Shard> led = new HashSet<>();
-    private final Chores chores;
+    private final PacedTasks chores;
     private final GroupRoom room;
     private final FeedEnds ends;
     private final DecodedGroups decoded;
@@ -34,7 +34,7 @@ final class Coordinators implements Shards.Observer {
     Coordinators(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
-        this.chores = new Chores(context.loop());
+        this.chores = new PacedTasks(context.loop());
         this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
         this.room = new GroupRoom(context, shards);
         this.decoded = new DecodedGroups(context.host().heapBytes());

@@ -81,7 +81,7 @@ final class GroupRoom implements Shards.Observer {
         if (group == null) {
             return Weight.NONE;
         }
-        long seats = Records.decode(Unseated.class, group).seats().size();
+        long seats = Records.decode(GroupRecordSummary.class, group).seats().size();
         long all = GROUP_BYTES + Math.max(group.length(), seats * SEAT_BYTES);
         return new Weight(all, seats == 0 ? 0 : all);
     }

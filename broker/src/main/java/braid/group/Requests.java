@@ -42,7 +42,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the requests about groups that {@link Groups} passes to this node, as the leader of their shards. */
+/** Answers the requests about groups that {@link GroupRouter} passes to this node, as the leader of their shards. */
 final class Requests {
     /** How long a status waits for the workers to report. */
     private static final long REPORT_MICROS = 100_000;
@@ -72,7 +72,7 @@ final class Requests {
         ToGroup request = forward.request();
         String name = request.group();
         Coordinator coordinator = coordinators.of(shard, name);
-        Permit permit = new Permit(forward.caller(), request);
+        GroupAuthorizer permit = new GroupAuthorizer(forward.caller(), request);
         permit.check(coordinator.register.stored());
         if (request instanceof Join join) {
             return context.catalog()
@@ -127,7 +127,7 @@ final class Requests {
     }
 
     /** An operator may just have accepted new groups. While the catalog is down, the doubt stays. */
-    private CompletableFuture<GroupTicket> ticket(Coordinator coordinator, Permit permit) {
+    private CompletableFuture<GroupTicket> ticket(Coordinator coordinator, GroupAuthorizer permit) {
         CompletableFuture<?> current =
                 coordinator.register.stored() == null && coordinator.ticket().mayBeOfALostGroup()
                         ? context.catalog().refresh().exceptionally(down -> null)
@@ -153,7 +153,7 @@ final class Requests {
     }
 
     private static CompletableFuture<Checkpoints> advance(
-            Coordinator coordinator, Advance advance, Feed feed, Permit permit) {
+            Coordinator coordinator, Advance advance, Feed feed, GroupAuthorizer permit) {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord moved = Edits.advance(group, advance, feed, permit.owner());
@@ -173,7 +173,7 @@ final class Requests {
     }
 
     private static CompletableFuture<KafkaGroup> writeKafka(
-            Coordinator coordinator, WriteKafkaGroup write, Permit permit) {
+            Coordinator coordinator, WriteKafkaGroup write, GroupAuthorizer permit) {
         List<KafkaGroup> written = new ArrayList<>();
         return coordinator
                 .edit(permit, group -> {
@@ -189,7 +189,7 @@ final class Requests {
                 .thenApply(done -> written.get(0));
     }
 
-    private static CompletableFuture<Done> keepKafka(Coordinator coordinator, Permit permit) {
+    private static CompletableFuture<Done> keepKafka(Coordinator coordinator, GroupAuthorizer permit) {
         coordinator.kafkaWatch.onHeard();
         GroupRecord stored = coordinator.register.stored();
         return stored != null && KafkaWatch.hasMembers(stored) && !coordinator.kafkaLosses.mustJoinAgain(stored.kafka())
@@ -204,7 +204,7 @@ final class Requests {
                 });
     }
 
-    private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, Permit permit) {
+    private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, GroupAuthorizer permit) {
         return manage(coordinator, permit, group -> Seek.apply(group, seek, context.catalog()), (before, after) -> {
             boolean repeat =
                     seek.ticket().revision() != coordinator.register.revision() && Seek.isNoMove(before, after);
@@ -216,7 +216,7 @@ final class Requests {
         });
     }
 
-    private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, Permit permit) {
+    private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, GroupAuthorizer permit) {
         return manage(coordinator, permit, group -> Edits.inactive(group, drop.group()), (before, after) -> {
             if (drop.preview()) {
                 return before;
@@ -234,7 +234,7 @@ final class Requests {
     /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
     private CompletableFuture<GroupStatus> manage(
             Coordinator coordinator,
-            Permit permit,
+            GroupAuthorizer permit,
             Function<@Nullable GroupRecord, GroupRecord> shown,
             Outcome outcome) {
         List<GroupStatus> status = new ArrayList<>();
@@ -247,7 +247,7 @@ final class Requests {
                 .thenApply(written -> status.get(0));
     }
 
-    private CompletableFuture<GroupStatus> show(Coordinator coordinator, Permit permit, boolean fromMemory) {
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator, GroupAuthorizer permit, boolean fromMemory) {
         CompletableFuture<Void> reported = new CompletableFuture<>();
         coordinator.askForReports();
         context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
@@ -262,7 +262,7 @@ final class Requests {
     }
 
     private static <T> CompletableFuture<T> read(
-            Coordinator coordinator, Permit permit, Function<@Nullable GroupRecord, T> reader) {
+            Coordinator coordinator, GroupAuthorizer permit, Function<@Nullable GroupRecord, T> reader) {
         return coordinator.register.edit(group -> group).thenApply(current -> {
             permit.check(coordinator.register.stored());
             return reader.apply(coordinator.register.stored());
@@ -285,7 +285,7 @@ final class Requests {
     private GroupSummary summaryOf(Register register) {
         String name = GroupRegister.nameOf(register);
         if (context.catalog().losses().isEmpty()) {
-            return Unseated.decode(register).summary(name);
+            return GroupRecordSummary.decode(register).summary(name);
         }
         GroupRecord group = Records.decode(GroupRecord.class, Objects.requireNonNull(register.value()));
         return group.summary(name).withStopped(new StopRule(context.catalog(), name).isStopped(group));

@@ -148,7 +148,7 @@ final class StopRule {
     }
 
     private boolean mayHaveTakenBackTheRecord(Recovery recovery) {
-        return losses().contains(recovery) && recovery.concerns(Groups.shardOf(name, catalog.shards()));
+        return losses().contains(recovery) && recovery.concerns(GroupRouter.shardOf(name, catalog.shards()));
     }
 
     private static boolean canStop(GroupRecord group) {

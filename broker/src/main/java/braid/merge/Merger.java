@@ -40,7 +40,7 @@ public final class Merger implements PageSource {
     private static final int SUBSCRIPTION_BYTES_IN_ALL = 1 << 20;
     private static final int MIN_SUBSCRIPTION_BYTES = 64 << 10;
 
-    /** The same two while the node has no room to {@link ReadAhead read ahead}. */
+    /** The same two while the node has no room to {@link CreditBudget read ahead}. */
     private static final int LEAN_BYTES_IN_ALL = 64 << 10;
 
     private static final int MIN_LEAN_BYTES = 1 << 10;
@@ -67,7 +67,7 @@ public final class Merger implements PageSource {
     private final ArrayDeque<Piece> ready = new ArrayDeque<>(1);
 
     private final LargeEntries.Account largeEntries;
-    private final ReadAhead.Claim readAhead;
+    private final CreditBudget.Claim readAhead;
 
     private Feed feed;
     private @Nullable HandOff handOff;
@@ -231,7 +231,7 @@ public final class Merger implements PageSource {
                 return 0;
             }
             openSubscriptions();
-            return Openings.SUBSCRIPTION_MICROS
+            return OpeningPacer.SUBSCRIPTION_MICROS
                     + feed.tables().size() * Math.max(1, feed.prefixes().size()) / TABLES_A_MICROSECOND;
         });
     }

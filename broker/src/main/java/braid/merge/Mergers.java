@@ -21,11 +21,11 @@ public final class Mergers {
     private static final int UNCHECKED_PART_OF_HEAP = 64;
 
     final NodeContext context;
-    final Openings openings;
+    final OpeningPacer openings;
     final HandOffIndexes handOffs;
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
-    final ReadAhead readAhead;
+    final CreditBudget readAhead;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long uncheckedBytes;
     private long pages;
@@ -34,10 +34,10 @@ public final class Mergers {
     public Mergers(NodeContext context, IncomingSubscriptions incomingSubscriptions) {
         this.context = context;
         this.incomingSubscriptions = incomingSubscriptions;
-        this.openings = new Openings(context.loop());
+        this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
         this.largeEntries = new LargeEntries(context.host().heapBytes() / 16);
-        this.readAhead = new ReadAhead(context.host().heapBytes() / CLAIMED_PART_OF_HEAP);
+        this.readAhead = new CreditBudget(context.host().heapBytes() / CLAIMED_PART_OF_HEAP);
         context.dispatcher()
                 .on(
                         News.class,
@@ -59,7 +59,7 @@ public final class Mergers {
         context.counters().add("merged_changes_total", () -> changes);
     }
 
-    public Openings openings() {
+    public OpeningPacer openings() {
         return openings;
     }
 

@@ -16,7 +16,7 @@ import braid.shard.DateNote;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
-import braid.shard.Timeline;
+import braid.shard.StepFunction;
 import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -27,7 +27,7 @@ final class ShardSubscription extends IncomingSubscription {
     private final Merger merger;
     private final OpenWatch interest;
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>(1);
-    private final Timeline epochs = new Timeline(List.of());
+    private final StepFunction epochs = new StepFunction(List.of());
     private Position position;
     private long raised = Stamps.NONE;
     private boolean answered;
@@ -58,7 +58,7 @@ final class ShardSubscription extends IncomingSubscription {
     }
 
     /** Returns the shard's leader epochs from the shard subscription's start on, as far as it has come. */
-    Timeline epochs() {
+    StepFunction epochs() {
         return epochs;
     }
 
@@ -115,7 +115,7 @@ final class ShardSubscription extends IncomingSubscription {
     void onNews(News news) {
         received(news.weight());
         if (!news.epochs().isEmpty()) {
-            Timeline.Step first = news.epochs().get(0);
+            StepFunction.Step first = news.epochs().get(0);
             if (first.after() < position.stamp()
                     && Lineage.conflict((int) first.value(), (int)
                             epochs.at(position.stamp()).value())) {

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 /** The numbers that a node reports about itself. */
 public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
-    private final Waits waits = new Waits();
+    private final DeliveryWaits waits = new DeliveryWaits();
     private final Tenants tenants;
     private final DroppedProducers droppedProducers;
 
@@ -36,7 +36,7 @@ public final class Counters {
         return droppedProducers;
     }
 
-    public Waits waits() {
+    public DeliveryWaits waits() {
         return waits;
     }
 

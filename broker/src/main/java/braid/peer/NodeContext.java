@@ -4,8 +4,8 @@ import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.host.Loop;
-import braid.link.Beat;
 import braid.link.Dispatcher;
+import braid.link.TickClock;
 import braid.model.Feed;
 import braid.model.View;
 import java.util.List;
@@ -18,7 +18,7 @@ public record NodeContext(
         Catalog catalog,
         Peers peers,
         Leaders leaders,
-        Beat beat,
+        TickClock beat,
         RoundMeter rounds,
         Counters counters) {
     /** A merger that hears from more shards than this is wide. */

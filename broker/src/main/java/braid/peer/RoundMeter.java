@@ -3,15 +3,15 @@ package braid.peer;
 import braid.catalog.Catalog;
 import braid.host.Host;
 import braid.host.Host.CpuTime;
-import braid.link.Beat;
 import braid.link.LinkProtocol.Load;
 import braid.link.LinkProtocol.Time;
 import braid.link.Links;
+import braid.link.TickClock;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures what a round costs this node, and adds what the nodes that follow its {@link Beat} report. The sums go up with
+ * Measures what a round costs this node, and adds what the nodes that follow its {@link TickClock} report. The sums go up with
  * each reading of the beat, and the node at the top applies the rules of {@link BatchInterval} and {@link ProxyCount}.
  */
 public final class RoundMeter {
@@ -34,7 +34,7 @@ public final class RoundMeter {
     private final Host host;
     private final Catalog catalog;
     private final Links links;
-    private final Beat beat;
+    private final TickClock beat;
     private final long fixedTickMicros;
     private final Map<Integer, Report> reports = new HashMap<>();
     private long measuredAt;
@@ -47,7 +47,7 @@ public final class RoundMeter {
     private Load own = Load.NONE;
 
     /** Makes a meter. With a {@code fixedTickMicros} above 0, that is the node's tick whatever the load. */
-    public RoundMeter(Host host, Catalog catalog, Links links, Beat beat, long fixedTickMicros) {
+    public RoundMeter(Host host, Catalog catalog, Links links, TickClock beat, long fixedTickMicros) {
         this.host = host;
         this.proxyCount = new ProxyCount(host.cores());
         this.catalog = catalog;

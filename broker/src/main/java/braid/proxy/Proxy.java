@@ -54,11 +54,11 @@ public final class Proxy {
     private final Pacer timetable;
     private final Senders senders;
     private final DetourStop detourStop;
-    private final Onward toLeaders;
-    private final Onward aroundCuts;
+    private final ForwardQueue toLeaders;
+    private final ForwardQueue aroundCuts;
 
     /** By the level of the proxies that they lead to. */
-    private final List<Onward> toProxies = new ArrayList<>();
+    private final List<ForwardQueue> toProxies = new ArrayList<>();
 
     /** Every writer opens a session to every shard, and any recent stamp of the shard will do for all of them. */
     private final Map<Integer, SessionOpened> recentOpenings = new HashMap<>();
@@ -75,9 +75,9 @@ public final class Proxy {
         this.senders = new Senders(context);
         this.detourStop = new DetourStop(context.loop());
         Leaders leaders = context.leaders();
-        this.toLeaders = new Onward(context, shard -> shard, leaders::of, Write::new, this::refuse, this::answer);
-        this.aroundCuts =
-                new Onward(context, shard -> shard, leaders::detourTo, PassBatches::new, toLeaders::add, this::answer);
+        this.toLeaders = new ForwardQueue(context, shard -> shard, leaders::of, Write::new, this::refuse, this::answer);
+        this.aroundCuts = new ForwardQueue(
+                context, shard -> shard, leaders::detourTo, PassBatches::new, toLeaders::add, this::answer);
     }
 
     public void start() {
@@ -180,8 +180,8 @@ public final class Proxy {
         toProxies.get(level - 1).add(batch);
     }
 
-    private Onward wayTo(int level) {
-        return new Onward(
+    private ForwardQueue wayTo(int level) {
+        return new ForwardQueue(
                 context,
                 shard -> router.firstShardOf(shard, level),
                 shard -> router.proxyTo(shard, level),

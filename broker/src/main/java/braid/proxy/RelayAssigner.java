@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shows a reader to one relay in each lowest branch of the {@link ProxyTree} that it reads, and in its own zone if it
  * names one. Sending to readers is the heaviest work in a cluster, so it goes to the followers, and evenly: chance alone
- * would give the fullest relay twice its share. The head of each branch therefore keeps its {@link Seating}. If that node
+ * would give the fullest relay twice its share. The head of each branch therefore keeps its {@link RelayBalancer}. If that node
  * does not answer, any other does the job, only less evenly.
  */
 public final class RelayAssigner {
@@ -37,7 +37,7 @@ public final class RelayAssigner {
 
     private final NodeContext context;
     private final Router router;
-    private @Nullable Seating seating;
+    private @Nullable RelayBalancer seating;
     private long seatedAt;
 
     private RelayAssigner(NodeContext context, Router router) {
@@ -77,7 +77,7 @@ public final class RelayAssigner {
     private Relays seat(Feed feed, List<Integer> streams, String zone) {
         long now = context.loop().nowMicros();
         if (seating == null || now - seatedAt > LULL_MICROS) {
-            seating = new Seating();
+            seating = new RelayBalancer();
         }
         seatedAt = now;
         Branch branch = branchOf(feed, streams.get(0));

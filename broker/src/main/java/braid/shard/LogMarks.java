@@ -3,7 +3,7 @@ package braid.shard;
 import braid.model.Dates.Span;
 import braid.model.Stamps;
 import braid.raft.TermStart;
-import braid.shard.Timeline.Step;
+import braid.shard.StepFunction.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +29,10 @@ public final class LogMarks {
     public record Lapse(long through) {}
 
     /** For each stamp, the id of the term in which it was closed. */
-    final Timeline epochs;
+    final StepFunction epochs;
 
     /** For each stamp, where a reader begins that starts at the earliest change then. */
-    private final Timeline starts;
+    private final StepFunction starts;
 
     final ChangeGaps gaps;
 
@@ -42,8 +42,8 @@ public final class LogMarks {
     private @Nullable Lapse lapse;
 
     LogMarks(@Nullable Saved saved) {
-        epochs = new Timeline(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
-        starts = new Timeline(saved == null ? List.of() : saved.starts);
+        epochs = new StepFunction(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
+        starts = new StepFunction(saved == null ? List.of() : saved.starts);
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;

@@ -25,7 +25,7 @@ public final class MarkedWrites {
 
     private final Shards shards;
     private final Shard shard;
-    private final Leading leading;
+    private final LeaderRounds leading;
 
     public MarkedWrites(Shards shards, Shard shard) {
         this.shards = shards;

@@ -203,7 +203,7 @@ final class MergerSubscription extends OutgoingSubscription {
 
     private void report(long through, List<Piece> pieces, int heldBack) {
         answered = true;
-        List<Timeline.Step> epochs = limit() < position.stamp()
+        List<StepFunction.Step> epochs = limit() < position.stamp()
                 ? List.of()
                 : shard.marks().epochs.between(position.stamp(), Math.max(through, position.stamp()));
         if (through > position.completeStamp()) {

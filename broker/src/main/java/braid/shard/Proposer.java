@@ -15,7 +15,7 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
-import braid.shard.Draft.Write;
+import braid.shard.PendingEntry.Write;
 import braid.wire.MalformedException;
 import braid.wire.Records;
 import java.util.ArrayDeque;
@@ -43,7 +43,7 @@ final class Proposer {
 
     private final Shard shard;
     private final Replica replica;
-    private final Leading leading;
+    private final LeaderRounds leading;
     private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
 
@@ -83,7 +83,7 @@ final class Proposer {
         }
     }
 
-    Proposer(Shard shard, Leading leading) {
+    Proposer(Shard shard, LeaderRounds leading) {
         this.shard = shard;
         this.replica = shard.replica();
         this.leading = leading;
@@ -97,9 +97,10 @@ final class Proposer {
     void add(Link sender, Batch batch) {
         Write write = new Write(sender, batch);
         LeaderTime now = shard.tenure().now();
-        if (Tenure.hasPassed(batch.deadline(), now)) {
+        if (LeaderStopwatch.hasPassed(batch.deadline(), now)) {
             leading.answer(
-                    sender, Ack.refusing(batch, Tenure.tooLate(batch.shard())).at(now));
+                    sender,
+                    Ack.refusing(batch, LeaderStopwatch.tooLate(batch.shard())).at(now));
             return;
         }
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
@@ -119,7 +120,7 @@ final class Proposer {
 
     /** Takes what has been gathered for the next entry, if anything. The caller encodes it and then proposes it. */
     @Nullable
-    Draft draft() {
+    PendingEntry draft() {
         if (!replica.isLeader()) {
             abandonGathered();
         }
@@ -138,8 +139,8 @@ final class Proposer {
             bytes += weightOf(write.batch);
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
-            write.refusal = Tenure.hasPassed(write.batch.deadline(), now)
-                    ? Tenure.tooLate(shard.id())
+            write.refusal = LeaderStopwatch.hasPassed(write.batch.deadline(), now)
+                    ? LeaderStopwatch.tooLate(shard.id())
                     : LossJudge.refusalOf(write.batch, shard, leading.context.catalog());
             write.fresh = write.refusal == null && isNext(write.batch);
             if (write.fresh) {
@@ -153,7 +154,7 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return new Draft(
+        return new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
@@ -164,7 +165,7 @@ final class Proposer {
                 shard.room().kib());
     }
 
-    void propose(Draft draft) {
+    void propose(PendingEntry draft) {
         if (!replica.isLeader() || replica.term() != draft.term) {
             refuse(draft.writes);
             return;
@@ -258,7 +259,7 @@ final class Proposer {
         }
         Futures.whenDone(
                 leading.context.loop(),
-                Recollection.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp),
+                ReceiptLookup.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp),
                 found -> answer(write, located(found, now)),
                 leading.context.loop()::fail);
     }

@@ -65,7 +65,7 @@ public final class Shard implements StateMachine {
     private final PartitionLogs logs;
     private final WindowBlocks blocks;
     private final ReplicaRoom room;
-    private final Tenure tenure;
+    private final LeaderStopwatch tenure;
     private final Proposer proposer;
     private final MergerSubscriptions watches;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
@@ -96,7 +96,7 @@ public final class Shard implements StateMachine {
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.room = new ReplicaRoom(shards, logs);
-        this.tenure = new Tenure(context.loop(), replica);
+        this.tenure = new LeaderStopwatch(context.loop(), replica);
         this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
     }
@@ -109,7 +109,7 @@ public final class Shard implements StateMachine {
         return replica;
     }
 
-    public Tenure tenure() {
+    public LeaderStopwatch tenure() {
         return tenure;
     }
 

@@ -61,7 +61,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             int id,
             long through,
             List<Piece> pieces,
-            List<Timeline.Step> epochs,
+            List<StepFunction.Step> epochs,
             int heldBack,
             @Nullable DateNote dates)
             implements Message {

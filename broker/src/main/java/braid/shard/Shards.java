@@ -71,7 +71,7 @@ public final class Shards {
     final NodeContext context;
     final Storage storage;
     final Fetcher fetcher;
-    final Leading leading;
+    final LeaderRounds leading;
     final WriteRate writeRate;
     final HistoryRate historyRate;
 
@@ -96,7 +96,7 @@ public final class Shards {
                 writeRate::bytesPerSecond,
                 context.config().tuning().historyBytesPerSecond());
         this.historyPace = new HistoryPace(context.loop(), historyRate);
-        this.leading = new Leading(context);
+        this.leading = new LeaderRounds(context);
 
         SoleCopies.requireWhole(context);
         if (CatalogCopy.wasDeletedFrom(context.host().disk())) {
@@ -208,7 +208,7 @@ public final class Shards {
             try {
                 Shard shard = led(batch.shard());
                 requireRoom(shard, batch.changes().length());
-                Admission.requireSize(batch);
+                BatchValidator.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {
                 leading.answer(proxy, Ack.refusing(batch, refusal));

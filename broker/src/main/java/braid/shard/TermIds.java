@@ -2,7 +2,7 @@ package braid.shard;
 
 import braid.model.Stamps;
 import braid.raft.Entry;
-import braid.shard.Timeline.Step;
+import braid.shard.StepFunction.Step;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +14,7 @@ import java.util.Set;
 public record TermIds(List<Step> terms, long lastStamp) {
     /** Covers the whole log, applied or not. */
     public static TermIds of(Shard shard) {
-        Timeline terms = new Timeline(shard.marks().epochs.steps());
+        StepFunction terms = new StepFunction(shard.marks().epochs.steps());
         long last = shard.closedStamp();
         for (Entry entry : shard.replica().unapplied()) {
             if (entry.termStart() != null) {
@@ -37,6 +37,6 @@ public record TermIds(List<Step> terms, long lastStamp) {
     }
 
     private long endOf(Step term) {
-        return Math.min(lastStamp, new Timeline(terms).endOfStepAt(term.after() + 1));
+        return Math.min(lastStamp, new StepFunction(terms).endOfStepAt(term.after() + 1));
     }
 }

@@ -1,7 +1,7 @@
 package braid.shard;
 
 import braid.history.Journaled;
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.model.Piece;
 import braid.raft.Entry;
 import braid.replication.Replica;
@@ -37,10 +37,12 @@ final class WindowBlocks implements Journaled {
     public long addressOf(Piece piece) {
         Entry entry = byStamp.get(piece.stamp());
         if (entry == null) {
-            return Place.NOT_KEPT;
+            return RecordAddress.NOT_KEPT;
         }
         long payload = replica.addressOf(entry.index());
-        return payload == Place.NOT_KEPT ? payload : payload + entry.payload().offsetOf(piece.body());
+        return payload == RecordAddress.NOT_KEPT
+                ? payload
+                : payload + entry.payload().offsetOf(piece.body());
     }
 
     @Override

@@ -8,9 +8,9 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
+import braid.peer.IsolationCheck;
 import braid.peer.NodeContext;
 import braid.peer.PeerProtocol.ExpectProducer;
-import braid.peer.Reach;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Brokers;
@@ -40,11 +40,11 @@ import java.util.stream.IntStream;
  */
 final class BrokerSearch {
     private final NodeContext context;
-    private final Reach reach;
+    private final IsolationCheck reach;
     private final Shards shards;
     private final Broker self;
 
-    BrokerSearch(NodeContext context, Reach reach, Shards shards) {
+    BrokerSearch(NodeContext context, IsolationCheck reach, Shards shards) {
         this.context = context;
         this.reach = reach;
         this.shards = shards;

@@ -15,7 +15,7 @@ record Doubt(int batches, long throughMillis, boolean byOwnClock) {
     private static final long SKEW_MILLIS = 1000;
 
     boolean covers(ProducerBatch batch, long nowMillis) {
-        long timestamp = Traces.firstTimestampOf(batch);
+        long timestamp = RecordFingerprints.firstTimestampOf(batch);
         return batches > 0 && (timestamp <= throughMillis || (byOwnClock && timestamp > nowMillis + SKEW_MILLIS));
     }
 
@@ -24,11 +24,13 @@ record Doubt(int batches, long throughMillis, boolean byOwnClock) {
      * librdkafka takes one in all partitions after an error in any. It then sends that batch's records again.
      */
     Doubt including(ProducerBatch refused) {
-        long timestamp = Traces.firstTimestampOf(refused);
+        long timestamp = RecordFingerprints.firstTimestampOf(refused);
         return timestamp <= 0
                 ? this
                 : new Doubt(
-                        Math.max(batches, Producers.RECENT_BATCHES), Math.max(throughMillis, timestamp), byOwnClock);
+                        Math.max(batches, ProducerSequences.RECENT_BATCHES),
+                        Math.max(throughMillis, timestamp),
+                        byOwnClock);
     }
 
     Doubt afterARefusal() {

@@ -19,11 +19,11 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Confirmations;
+import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
-import braid.shard.Tenure;
 import braid.topic.TopicProtocol.Backlog;
 import braid.wire.Records;
 import java.util.ArrayDeque;
@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
- * {@link Producers} tell the producers.
+ * {@link ProducerSequences} tell the producers.
  */
 final class Intake {
     private static final String PREFIX = "intake/";
@@ -131,8 +131,8 @@ final class Intake {
     private final Loop.Timer tidier;
 
     private BitSet stalled = new BitSet();
-    private Introductions introductions;
-    private Producers producers;
+    private IntakeRegistration introductions;
+    private ProducerSequences producers;
     private Head head;
     private long waitingBytes;
 
@@ -155,8 +155,8 @@ final class Intake {
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.newProducers = newProducers;
-        this.producers = new Producers(context, shard, PREFIX, newProducers);
-        this.introductions = new Introductions(context, shard.id(), this::onIntroduced);
+        this.producers = new ProducerSequences(context, shard, PREFIX, newProducers);
+        this.introductions = new IntakeRegistration(context, shard.id(), this::onIntroduced);
         this.head = readHead();
         this.startedAt = context.loop().nowMicros() - head.uptime;
         this.tidier = context.loop().every(TIDY_MICROS, this::tidy);
@@ -176,7 +176,7 @@ final class Intake {
             throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
         }
         LeaderTime now = shard.tenure().now();
-        if (Tenure.hasPassed(deadline, now)) {
+        if (LeaderStopwatch.hasPassed(deadline, now)) {
             return CompletableFuture.completedFuture(Produced.late(now));
         }
         Submission submission = new Submission(
@@ -327,7 +327,7 @@ final class Intake {
                 + (behind ? NUMBERS_PER_RECOVERY : 0);
         behind = false;
         introductions.close();
-        introductions = new Introductions(context, shard.id(), this::onIntroduced);
+        introductions = new IntakeRegistration(context, shard.id(), this::onIntroduced);
         refuseAll(recovering());
         commit(puts, number, recoveries, List.of(), this::load);
     }
@@ -484,7 +484,7 @@ final class Intake {
     private void refuseLate() {
         LeaderTime now = shard.tenure().now();
         List<Submission> late = new ArrayList<>();
-        waiting.removeIf(each -> Tenure.hasPassed(each.deadline, now) && late.add(each));
+        waiting.removeIf(each -> LeaderStopwatch.hasPassed(each.deadline, now) && late.add(each));
         late.forEach(each -> waitingBytes -= each.bytes);
         late.forEach(each -> each.answer.complete(Produced.late(now)));
     }
@@ -579,7 +579,7 @@ final class Intake {
         refuseAll(retry);
         committing = false;
         if (!closed) {
-            producers = new Producers(context, shard, PREFIX, newProducers);
+            producers = new ProducerSequences(context, shard, PREFIX, newProducers);
             load();
         }
     }

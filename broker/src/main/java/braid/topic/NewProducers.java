@@ -40,7 +40,7 @@ final class NewProducers {
 
     boolean includes(long id) {
         Long at = begunAt.get(id);
-        return at != null && context.loop().nowMicros() - at < Producers.RETRY_MICROS;
+        return at != null && context.loop().nowMicros() - at < ProducerSequences.RETRY_MICROS;
     }
 
     private void add(long id) {

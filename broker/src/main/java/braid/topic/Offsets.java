@@ -11,9 +11,9 @@ import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Moment;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.SearchTime;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -265,7 +265,7 @@ final class Offsets {
         }
         return shard.logs()
                 .firstStampReaching(
-                        request.partitions(), request.after(), new Moment(request.millis(), request.firstStamp()))
+                        request.partitions(), request.after(), new SearchTime(request.millis(), request.firstStamp()))
                 .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }

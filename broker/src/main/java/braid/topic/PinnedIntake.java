@@ -15,13 +15,13 @@ import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.LeaderTime;
+import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
 import braid.shard.MarkedWrites;
 import braid.shard.ProducerMarks;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
-import braid.shard.Tenure;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,13 +69,13 @@ final class PinnedIntake {
     private final Catalog catalog;
     private final Shard shard;
     private final MarkedWrites writes;
-    private final Supplier<Producers> storedProducers;
+    private final Supplier<ProducerSequences> storedProducers;
     private final LongSupplier sharedRoom;
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
     private long waitingBytes;
 
     /** Null while an entry that was proposed earlier may still be committed, so that the registers cannot be believed. */
-    private @Nullable Producers producers;
+    private @Nullable ProducerSequences producers;
 
     /** The loop's time at which the uptime would have been 0. */
     private long startedAt;
@@ -88,7 +88,7 @@ final class PinnedIntake {
             Catalog catalog,
             Shard shard,
             MarkedWrites writes,
-            Supplier<Producers> storedProducers,
+            Supplier<ProducerSequences> storedProducers,
             LongSupplier sharedRoom) {
         this.loop = loop;
         this.catalog = catalog;
@@ -141,7 +141,7 @@ final class PinnedIntake {
         startedAt = loop.nowMicros() - readHead().uptime;
     }
 
-    private void commitRound(Producers known) {
+    private void commitRound(ProducerSequences known) {
         int expectedBytes = (int) Math.min(waitingBytes, PRODUCE_BYTES);
         try {
             writes.requireRoom(expectedBytes);
@@ -227,7 +227,7 @@ final class PinnedIntake {
     private void refuseLate() {
         LeaderTime now = shard.tenure().now();
         List<Submission> late = new ArrayList<>();
-        waiting.removeIf(each -> Tenure.hasPassed(each.deadline, now) && late.add(each));
+        waiting.removeIf(each -> LeaderStopwatch.hasPassed(each.deadline, now) && late.add(each));
         late.forEach(each -> waitingBytes -= each.bytes);
         late.forEach(each -> each.answer.complete(Produced.late(now)));
     }

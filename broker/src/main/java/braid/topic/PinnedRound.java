@@ -32,7 +32,7 @@ final class PinnedRound {
 
     private final Catalog catalog;
     private final Shard shard;
-    private final Producers producers;
+    private final ProducerSequences producers;
     private final long uptime;
     private final ChangeFormat change = new ChangeFormat();
     private final ByteWriter changes;
@@ -43,7 +43,7 @@ final class PinnedRound {
 
     private int count;
 
-    PinnedRound(Catalog catalog, Shard shard, Producers producers, long uptime, int expectedBytes) {
+    PinnedRound(Catalog catalog, Shard shard, ProducerSequences producers, long uptime, int expectedBytes) {
         this.catalog = catalog;
         this.shard = shard;
         this.producers = producers;

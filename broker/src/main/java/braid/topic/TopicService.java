@@ -3,8 +3,8 @@ package braid.topic;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.peer.IsolationCheck;
 import braid.peer.NodeContext;
-import braid.peer.Reach;
 import braid.protocol.KafkaChecks.CheckRoom;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.PeekHistory;
@@ -50,7 +50,7 @@ public final class TopicService implements Shards.Observer {
         this.newProducers = new NewProducers(context);
     }
 
-    public static void start(NodeContext context, Shards shards, Proxy proxy, Reach reach) {
+    public static void start(NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach) {
         TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
         shards.serve(
@@ -72,10 +72,10 @@ public final class TopicService implements Shards.Observer {
         EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
         context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));
-        Lines lines = new Lines(context);
+        StampBarriers lines = new StampBarriers(context);
         context.dispatcher().serve(DrawLine.class, (link, request) -> lines.draw());
-        context.dispatcher().serve(PeekHistory.class, (link, peek) -> Peeks.ofStream(context, peek));
-        context.dispatcher().serve(PeekShard.class, (link, peek) -> Peeks.ofReplica(shards, peek));
+        context.dispatcher().serve(PeekHistory.class, (link, peek) -> ReplicaQueries.ofStream(context, peek));
+        context.dispatcher().serve(PeekShard.class, (link, peek) -> ReplicaQueries.ofReplica(shards, peek));
         context.dispatcher()
                 .serve(CheckRoom.class, (link, check) -> context.leaders().callOnce(new ReadRoom(check.shard())));
         shards.serve(ReadRoom.class, (shard, read) -> CompletableFuture.completedFuture(roomOf(shards, shard)));
@@ -118,7 +118,7 @@ public final class TopicService implements Shards.Observer {
                         context.catalog(),
                         shard,
                         new MarkedWrites(shards, shard),
-                        () -> new Producers(context, shard, PinnedIntake.PREFIX, newProducers),
+                        () -> new ProducerSequences(context, shard, PinnedIntake.PREFIX, newProducers),
                         this::roomOfPinnedIntakes));
     }
 

@@ -5,6 +5,7 @@ import braid.history.History;
 import braid.history.Outline;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.retention.Retention;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ final class Scrub {
     private static final int PARTS_IN_A_HURRY = 16;
 
     /** For how much of a round it may hurry, so that a node which is short of CPU or disk keeps most for its clients. */
-    private static final long HURRY_MICROS = Upkeep.ROUND_MICROS / 5;
+    private static final long HURRY_MICROS = Retention.ROUND_MICROS / 5;
 
     /** One shard's way from its oldest file to its newest. */
     private static final class Pass {

@@ -5,6 +5,11 @@ import braid.history.Manifest;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.retention.Retention;
+import braid.retention.RetentionProtocol.HeadStart;
+import braid.retention.RetentionProtocol.TrimPending;
+import braid.retention.RetentionProtocol.Wish;
+import braid.retention.SegmentCleaner;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.FixStart;
@@ -16,18 +21,13 @@ import braid.upkeep.UpkeepProtocol.EndedFiles;
 import braid.upkeep.UpkeepProtocol.GetEndedFiles;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
-import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.Outlined;
 import braid.upkeep.UpkeepProtocol.Piece;
-import braid.upkeep.UpkeepProtocol.TrimPending;
-import braid.upkeep.UpkeepProtocol.Wish;
 import braid.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 
 /** Looks after the history files of this node's shards, and hands out copies of them. */
 public final class Upkeep implements Shards.Fetcher {
-    static final long ROUND_MICROS = 1_000_000;
-
     /** Enough for nearly every window. One that ends in a very large entry takes several. */
     private static final int PIECE_BYTES = 1280 << 10;
 
@@ -40,11 +40,12 @@ public final class Upkeep implements Shards.Fetcher {
     }
 
     public void start(Shards shards) {
-        Cleaner cleaner = new Cleaner(context.loop(), shards, shards.storage(), context.catalog()::retentionMillis);
+        SegmentCleaner cleaner =
+                new SegmentCleaner(context.loop(), shards, shards.storage(), context.catalog()::retentionMillis);
         Repair repair = new Repair(context, shards, copier);
         Scrub scrub = new Scrub(context.loop(), shards, context.catalog()::retentionMillis);
         Retention retention = new Retention(context, shards, cleaner);
-        context.loop().every(ROUND_MICROS, () -> {
+        context.loop().every(Retention.ROUND_MICROS, () -> {
             repair.round();
             scrub.round();
             cleaner.round();

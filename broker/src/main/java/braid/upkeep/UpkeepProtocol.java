@@ -1,20 +1,15 @@
 package braid.upkeep;
 
-import braid.catalog.Catalog;
-import braid.catalog.Schema;
 import braid.history.Outline;
 import braid.history.StoredFile;
 import braid.link.Request;
-import braid.model.ClusterSettings;
-import braid.peer.ToShard;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** What the replicas of a shard say to each other about their history. Tags 100 to 119, but for 115. */
+/** What the replicas of a shard say to each other to copy their history. Tags 100 to 103, 110 and 111. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** Asks for the shape of the file that holds what follows a stamp. */
     @Tag(100)
@@ -37,59 +32,4 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** A replica's retained files that have ended, and the present time on the clock that says when they did. */
     @Tag(111)
     public record EndedFiles(List<StoredFile> files, long nowMillis) implements Message {}
-
-    /** The leader has proposed a trim while a majority's disks are full, so it may never be committed. */
-    @Tag(112)
-    public record TrimPending(int shard, long throughStamp) implements Message {}
-
-    /** The leader has told a reader where history begins. Whoever leads next must hold its trims back too. */
-    @Tag(109)
-    public record HeadStart(int shard) implements Message {}
-
-    /** Asks the catalog's leader for the settings by which history may now be given up. */
-    @Tag(113)
-    public record ReadSettings() implements ToShard<InForce> {
-        @Override
-        public int shard() {
-            return Catalog.SHARD;
-        }
-    }
-
-    /** No settings are in force before they are adopted, or while they are in doubt. */
-    @Tag(114)
-    public record InForce(Schema.@Nullable Adopted adopted) implements Message {}
-
-    /** Asks a node for the settings in the file that it runs with. */
-    @Tag(116)
-    public record ReadFile() implements Request<Configured> {}
-
-    @Tag(117)
-    public record Configured(ClusterSettings settings) implements Message {}
-
-    /**
-     * What a replica would have its leader trim. Sent again and again, but only while there is something.
-     *
-     * @param oldThrough the end of the last file that is past retention and its grace by this replica's running clock, or 0
-     * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
-     * @param excessSoonThrough the same for the end of a head start, if writes go on as they have
-     * @param endFile whether the open file has grown too large a share of that size
-     * @param openStart names the open file
-     * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace
-     * @param settings those by which the replica worked this out
-     */
-    @Tag(104)
-    public record Wish(
-            int shard,
-            long oldThrough,
-            long excessThrough,
-            long excessSoonThrough,
-            boolean endFile,
-            long openStart,
-            long lapsedThrough,
-            ClusterSettings settings)
-            implements Message {
-        boolean isEmpty() {
-            return lapsedThrough == 0 && excessThrough == 0 && excessSoonThrough == 0 && !endFile;
-        }
-    }
 }

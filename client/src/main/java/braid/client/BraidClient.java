@@ -46,7 +46,7 @@ public final class BraidClient implements AutoCloseable {
     private final long timeoutMicros;
     private final LoopGate gate;
     private final Nodes nodes;
-    private final Switchboard switchboard;
+    private final PageRouter switchboard;
     private final Writer writer;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile boolean aborted;
@@ -57,7 +57,7 @@ public final class BraidClient implements AutoCloseable {
         this.gate = new LoopGate(loop);
         this.nodes = new Nodes(loop, network, builder.servers, builder.token, builder.zone, timeoutMicros);
         nodes.onRetry(builder.retryListener);
-        this.switchboard = new Switchboard(nodes);
+        this.switchboard = new PageRouter(nodes);
         this.writer =
                 new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
         if (builder.searchesAddresses) {
@@ -95,7 +95,7 @@ public final class BraidClient implements AutoCloseable {
 
     /** Opens a reader without waiting. */
     public CompletableFuture<Reader> openReader(ReadOptions options) {
-        return handOver(gate.submit(new Opener(gate, switchboard, options)::openReader));
+        return handOver(gate.submit(new ReaderOpener(gate, switchboard, options)::openReader));
     }
 
     /** Joins a group, and waits until it has. */

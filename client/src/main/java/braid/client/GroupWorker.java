@@ -25,8 +25,8 @@ public final class GroupWorker implements Source {
 
     private final LoopGate gate;
     private final GroupOptions options;
-    private final Intake intake;
-    private final Holdings holdings;
+    private final SubscriptionSet intake;
+    private final HeldStreams holdings;
     private final Membership membership;
     private @Nullable Batch inHand;
 
@@ -36,16 +36,16 @@ public final class GroupWorker implements Source {
     private volatile @Nullable CompletableFuture<Void> left;
     private volatile boolean finished;
 
-    private GroupWorker(LoopGate gate, Nodes nodes, GroupOptions options, Intake intake) {
+    private GroupWorker(LoopGate gate, Nodes nodes, GroupOptions options, SubscriptionSet intake) {
         this.gate = gate;
         this.options = options;
         this.intake = intake;
-        this.holdings = new Holdings(intake.scan.feed().homes().size());
+        this.holdings = new HeldStreams(intake.scan.feed().homes().size());
         this.membership = new Membership(nodes, options, intake, holdings);
     }
 
-    static CompletableFuture<GroupWorker> join(LoopGate gate, Switchboard switchboard, GroupOptions options) {
-        Opener opener = new Opener(gate, switchboard, options.reading);
+    static CompletableFuture<GroupWorker> join(LoopGate gate, PageRouter switchboard, GroupOptions options) {
+        ReaderOpener opener = new ReaderOpener(gate, switchboard, options.reading);
         return opener.describe(options.choice.streams())
                 .thenCompose(described -> opener.openIntake(described.feed(), List.of())
                         .thenCompose(intake ->
@@ -103,7 +103,9 @@ public final class GroupWorker implements Source {
         if (batch != null && holdings.onDelivered(batch)) {
             reportSoon();
         }
-        finished = batch == null && intake.lastStamp != Intake.NEVER && holdings.areDeliveredThrough(intake.lastStamp);
+        finished = batch == null
+                && intake.lastStamp != SubscriptionSet.NEVER
+                && holdings.areDeliveredThrough(intake.lastStamp);
         inHand = batch;
         return batch;
     }
@@ -122,7 +124,7 @@ public final class GroupWorker implements Source {
 
     /** Completes when all that is done is durable in the cluster. Fails with {@code FENCED} if a stream has gone. */
     public CompletableFuture<Void> commit() {
-        List<Holding> held = holdings.opened();
+        List<HeldStream> held = holdings.opened();
         return gate.submit(() -> membership.commit(held));
     }
 
@@ -130,7 +132,7 @@ public final class GroupWorker implements Source {
     public CompletableFuture<Void> leave() {
         CompletableFuture<Void> leaving = left;
         if (leaving == null) {
-            List<Holding> held = holdings.opened();
+            List<HeldStream> held = holdings.opened();
             try {
                 held.forEach(this::release);
             } finally {
@@ -170,7 +172,7 @@ public final class GroupWorker implements Source {
         }
     }
 
-    private CompletableFuture<GroupWorker> enter(Opener opener, Described described) {
+    private CompletableFuture<GroupWorker> enter(ReaderOpener opener, Described described) {
         return Groups.makingIfNew(
                         membership::join, options.hasStart ? () -> opener.locateGroup(described, options.group) : null)
                 .whenComplete((joined, error) -> {
@@ -182,7 +184,7 @@ public final class GroupWorker implements Source {
     }
 
     private void doChores() {
-        Holdings.Chore chore = holdings.nextChore();
+        HeldStreams.Chore chore = holdings.nextChore();
         if (chore == null) {
             return;
         }
@@ -200,7 +202,7 @@ public final class GroupWorker implements Source {
         }
     }
 
-    private void open(Holding holding) {
+    private void open(HeldStream holding) {
         Grant grant = holding.grant;
         Cursor own = options.store == null ? null : options.store.gained(grant.stream(), grant.epoch());
         Cursor start = own == null ? grant.start() : own;
@@ -212,7 +214,7 @@ public final class GroupWorker implements Source {
         holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
     }
 
-    private void release(Holding holding) {
+    private void release(HeldStream holding) {
         Subscription subscription = holding.subscription;
         if (subscription != null) {
             intake.drop(subscription);

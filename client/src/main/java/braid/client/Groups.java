@@ -63,7 +63,7 @@ public final class Groups {
 
     /** Sends a request that changes a group, so that no late copy of it can undo a later change. */
     public <R extends Message> CompletableFuture<R> change(String group, Function<GroupTicket, Request<R>> request) {
-        return new Ticketing<>(
+        return new TicketedRequest<>(
                         () -> client.call(new GetGroupTicket(group))
                                 .thenCompose(ticket -> stillWanted.get().thenApply(wanted -> ticket)),
                         ticket -> client.call(request.apply(ticket)))

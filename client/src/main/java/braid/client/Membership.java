@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()} and {@link #mayDeliver}. */
 final class Membership {
-    private record Commit(List<Holding> held, CompletableFuture<Void> result, long deadline) {}
+    private record Commit(List<HeldStream> held, CompletableFuture<Void> result, long deadline) {}
 
     private final Nodes nodes;
     private final Loop loop;
     private final GroupOptions options;
-    private final Intake intake;
-    private final Holdings holdings;
+    private final SubscriptionSet intake;
+    private final HeldStreams holdings;
     private final List<Commit> commits = new ArrayList<>();
     private Route route;
     private Member member;
@@ -54,7 +54,7 @@ final class Membership {
     /** A restore makes the cluster forget its last grants, but not this worker. */
     private long highestEpoch;
 
-    Membership(Nodes nodes, GroupOptions options, Intake intake, Holdings holdings) {
+    Membership(Nodes nodes, GroupOptions options, SubscriptionSet intake, HeldStreams holdings) {
         this.nodes = nodes;
         this.loop = nodes.loop;
         this.options = options;
@@ -77,7 +77,7 @@ final class Membership {
     CompletableFuture<Void> join(@Nullable Located start) {
         Kind kind = options.store == null ? Kind.CHECKPOINTS : Kind.OWN_CURSORS;
         long minEpoch = Math.max(options.minEpoch, Math.min(highestEpoch + 1, GroupProtocol.HIGHEST_MIN_EPOCH));
-        Ticketing<Synced> join = new Ticketing<>(
+        TicketedRequest<Synced> join = new TicketedRequest<>(
                 () -> nodes.call(new GetGroupTicket(options.group), options.reading.via),
                 ticket -> nodes.call(
                         new Join(options.group, intake.scan.feed().id(), kind, member, start, ticket, minEpoch),
@@ -99,7 +99,7 @@ final class Membership {
     }
 
     /** Commits the progress of the streams that the consumer believes it holds. */
-    CompletableFuture<Void> commit(List<Holding> held) {
+    CompletableFuture<Void> commit(List<HeldStream> held) {
         if (left != null) {
             return left; // The leave commits all that is done.
         } else if (!joined) {
@@ -116,7 +116,7 @@ final class Membership {
         return commit.result;
     }
 
-    CompletableFuture<Void> leave(List<Holding> held) {
+    CompletableFuture<Void> leave(List<HeldStream> held) {
         leaving = true;
         CompletableFuture<Void> committed = commit(held);
         left = lossAcknowledged.thenCompose(sent -> committed);

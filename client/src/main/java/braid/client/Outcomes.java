@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Outcomes {
     private final WriteBuffer buffer;
     private final boolean waitsForDiskSpace;
-    private Generation oldest;
+    private FlushInterval oldest;
     private volatile @Nullable BraidException failureSinceClosing;
 
     Outcomes(WriteBuffer buffer, boolean waitsForDiskSpace) {
@@ -40,7 +40,7 @@ final class Outcomes {
     }
 
     /** Answers a flush, once every write of the generation that it has ended is expected. */
-    CompletableFuture<Void> flush(Generation ended, Generation.Share flusher) {
+    CompletableFuture<Void> flush(FlushInterval ended, FlushInterval.Share flusher) {
         ended.flusher = flusher;
         completeFlushes();
         return ended.flushed;
@@ -65,7 +65,7 @@ final class Outcomes {
             failureSinceClosing = why;
         }
         for (PendingWrites write : writes) {
-            Generation generation = write.generation();
+            FlushInterval generation = write.generation();
             generation.unsettled--;
             generation.firstFailure = requireNonNullElse(generation.firstFailure, why);
             for (PendingWrites.Result result : write.results) {
@@ -78,7 +78,7 @@ final class Outcomes {
 
     private void completeFlushes() {
         while (oldest.flusher != null && oldest.unsettled == 0) {
-            Generation done = oldest;
+            FlushInterval done = oldest;
             BraidException failure = done.firstFailure != null ? done.firstFailure : oldest.flusher.firstFailure;
             oldest = requireNonNull(done.next);
             if (failure == null) {

@@ -28,13 +28,13 @@ final class PendingWrites {
 
     /** What a caller waits for. */
     static final class Result extends CompletableFuture<Saved> {
-        final Generation.Share share;
+        final FlushInterval.Share share;
         int partition;
 
         @Nullable
         Destination destination;
 
-        private Result(Generation.Share share) {
+        private Result(FlushInterval.Share share) {
             this.share = share;
         }
     }
@@ -45,7 +45,7 @@ final class PendingWrites {
     /** The shard whose share of the buffer these writes were counted against. */
     int account;
 
-    private @Nullable Generation generation;
+    private @Nullable FlushInterval generation;
 
     /** For each write: its partition's id, then the change. */
     private ByteWriter bytes;
@@ -53,7 +53,7 @@ final class PendingWrites {
     private int weight;
     private long tableSum;
 
-    private PendingWrites(Generation.Share share, String table, int changeBytes) {
+    private PendingWrites(FlushInterval.Share share, String table, int changeBytes) {
         this.table = table;
         bytes = new ByteWriter(changeBytes + FRAMING_BYTES);
         results.add(new Result(share));
@@ -61,7 +61,7 @@ final class PendingWrites {
 
     /** Copies a change, or throws if it breaks a limit. {@code found} is the table, if it has been looked up. */
     static PendingWrites of(
-            Generation.Share share,
+            FlushInterval.Share share,
             String table,
             @Nullable Destination found,
             Bytes key,
@@ -73,7 +73,7 @@ final class PendingWrites {
         return write.weighed();
     }
 
-    static PendingWrites of(Generation.Share share, String table, @Nullable Destination found, ChangeFormat change) {
+    static PendingWrites of(FlushInterval.Share share, String table, @Nullable Destination found, ChangeFormat change) {
         PendingWrites write = new PendingWrites(share, table, change.encoded().length());
         write.copy(found, change);
         return write.weighed();
@@ -101,11 +101,11 @@ final class PendingWrites {
         return true;
     }
 
-    void enter(Generation present) {
+    void enter(FlushInterval present) {
         generation = present;
     }
 
-    Generation generation() {
+    FlushInterval generation() {
         return Objects.requireNonNull(generation, "The writes have not been through the buffer.");
     }
 

@@ -74,8 +74,8 @@ final class ProducerSession {
     private final int shard;
     private final Loop loop;
     private final Outcomes outcomes;
-    private final Progress progress;
-    private final Overdrafts overdrafts;
+    private final WriteProgress progress;
+    private final OversizeQueue overdrafts;
     private final Deadlines deadlines;
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
@@ -111,8 +111,8 @@ final class ProducerSession {
             Loop loop,
             Route route,
             Outcomes outcomes,
-            Progress progress,
-            Overdrafts overdrafts,
+            WriteProgress progress,
+            OversizeQueue overdrafts,
             Runnable wantsToSend) {
         this.overdrafts = overdrafts;
         this.shard = shard;

@@ -27,8 +27,8 @@ final class ProducerSessions {
 
     private final Nodes nodes;
     private final Outcomes outcomes;
-    private final Progress progress;
-    private final Overdrafts overdrafts;
+    private final WriteProgress progress;
+    private final OversizeQueue overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
     private final List<@Nullable ProducerSession> byShard = new ArrayList<>();
@@ -45,8 +45,8 @@ final class ProducerSessions {
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
         this.outcomes = outcomes;
-        this.overdrafts = new Overdrafts(nodes.loop);
-        this.progress = new Progress(nodes.loop);
+        this.overdrafts = new OversizeQueue(nodes.loop);
+        this.progress = new WriteProgress(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * {@link #pass}. Only a reader of numbered streams meets those.
  */
 public final class Reader implements Source {
-    private final Intake intake;
+    private final SubscriptionSet intake;
     private final List<Cursor> start;
     private final Map<Integer, Subscription> streams = new ConcurrentSkipListMap<>();
     private volatile @Nullable Batch atHandOff;
 
-    Reader(Intake intake, List<Cursor> start) {
+    Reader(SubscriptionSet intake, List<Cursor> start) {
         this.intake = intake;
         this.start = start;
         intake.onAllComplete(intake.inbox::complete);
@@ -97,7 +97,7 @@ public final class Reader implements Source {
 
     /** The same for several streams, which is quicker than adding each. */
     public void addAll(List<Cursor> cursors) {
-        require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
+        require(intake.lastStamp == SubscriptionSet.NEVER, "A reader that ends cannot take more streams.");
         try {
             cursors.forEach(after -> streams.compute(after.stream(), (stream, present) -> {
                 require(present == null, "The reader has stream %d already.", stream);

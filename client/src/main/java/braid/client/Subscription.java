@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscription {
     final Inbox.Slot slot;
-    private final Intake intake;
-    private final Switchboard switchboard;
+    private final SubscriptionSet intake;
+    private final PageRouter switchboard;
     private final View view;
     private final long epoch;
     private Position position;
@@ -37,7 +37,7 @@ final class Subscription {
     private boolean served;
     private boolean stopped;
 
-    Subscription(Intake intake, Switchboard switchboard, View view, Cursor after, long epoch) {
+    Subscription(SubscriptionSet intake, PageRouter switchboard, View view, Cursor after, long epoch) {
         this.intake = intake;
         this.switchboard = switchboard;
         this.view = view;
@@ -174,7 +174,7 @@ final class Subscription {
         id = switchboard.add(this);
         credit = Math.max(0, room());
         link.send(new Subscribe(id, view, position, lineage, credit, intake.group));
-        if (intake.lastStamp != Intake.NEVER) {
+        if (intake.lastStamp != SubscriptionSet.NEVER) {
             link.send(new Await(id, intake.lastStamp));
         }
     }

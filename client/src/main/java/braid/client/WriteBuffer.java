@@ -20,7 +20,7 @@ final class WriteBuffer {
     /** By account: the last entry of the queue, if later writes may join it. */
     private @Nullable PendingWrites[] open = new PendingWrites[0];
 
-    private Generation generation = new Generation();
+    private FlushInterval generation = new FlushInterval();
     private long held;
     private boolean drainIsDue;
     private @Nullable BraidException closed;
@@ -52,14 +52,14 @@ final class WriteBuffer {
         return wake;
     }
 
-    synchronized Generation generation() {
+    synchronized FlushInterval generation() {
         return generation;
     }
 
     /** Draws a flush's line: returns the generation of the writes so far, which no later write joins. */
-    synchronized Generation endGeneration() {
-        Generation ended = generation;
-        generation = new Generation();
+    synchronized FlushInterval endGeneration() {
+        FlushInterval ended = generation;
+        generation = new FlushInterval();
         ended.next = generation;
         Arrays.fill(open, null);
         return ended;

@@ -1,9 +1,9 @@
 package braid.client;
 
-import braid.link.Beat;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Time;
 import braid.link.Pacer;
+import braid.link.TickClock;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
@@ -45,13 +45,13 @@ public final class Writer {
     private final Map<String, Destination> tables = new ConcurrentHashMap<>();
 
     @SuppressWarnings("ThreadLocalUsage") // A thread has a share in each writer.
-    private final ThreadLocal<Generation.Share> shares = ThreadLocal.withInitial(Generation.Share::new);
+    private final ThreadLocal<FlushInterval.Share> shares = ThreadLocal.withInitial(FlushInterval.Share::new);
 
     // The rest belongs to the loop.
     private final Nodes nodes;
 
     private final Outcomes outcomes;
-    private final Beat beat;
+    private final TickClock beat;
     private final Pacer pacer;
     private final ProducerSessions sessions;
     private final Map<String, List<PendingWrites>> awaitingTable = new LinkedHashMap<>();
@@ -70,7 +70,8 @@ public final class Writer {
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
         this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
-        this.beat = new Beat(nodes.loop, () -> nodes.callOnce(askForRoutes()).thenApply(this::follow));
+        this.beat =
+                new TickClock(nodes.loop, () -> nodes.callOnce(askForRoutes()).thenApply(this::follow));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
         this.sessions = new ProducerSessions(nodes, outcomes, pacer::request);
     }
@@ -119,9 +120,9 @@ public final class Writer {
      * thread has made since its own last flush.
      */
     public CompletableFuture<Void> flush() {
-        Generation.Share share = shares.get();
+        FlushInterval.Share share = shares.get();
         shares.remove();
-        Generation ended = buffer.endGeneration();
+        FlushInterval ended = buffer.endGeneration();
         return gate.submit(() -> {
             takeNewWrites();
             pacer.request();

@@ -48,7 +48,7 @@ class WriteBufferTest {
 
     private void add(@Nullable Destination found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
-        buffer.add(PendingWrites.of(new Generation.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
+        buffer.add(PendingWrites.of(new FlushInterval.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
     }
 
     private List<Integer> drainCounts() {

@@ -1,8 +1,8 @@
 package braid.access;
 
-import braid.control.Editor;
 import braid.link.Dispatcher;
 import braid.link.Link;
+import braid.metadata.Editor;
 import braid.model.Token;
 import braid.peer.NodeContext;
 import java.util.concurrent.CompletableFuture;

@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.access.AccessProtocol.AcceptTokens;
 import braid.catalog.Kind;
-import braid.control.Draft;
-import braid.control.Editor;
 import braid.host.Disk;
 import braid.host.Worker;
 import braid.link.Futures;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;

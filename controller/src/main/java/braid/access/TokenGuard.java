@@ -2,12 +2,12 @@ package braid.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.control.Editor;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
+import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.FairShare;
@@ -48,17 +48,17 @@ final class TokenGuard implements Access {
     /** The command that begins a suspension must still get its answer. New requests are refused at once. */
     private static final long LAST_ANSWER_MICROS = 1_000_000;
 
-    private record Client(Token token, Writes writes) {}
+    private record Client(Token token, WriteAuthorizer writes) {}
 
     private final NodeContext context;
-    private final Tokens tokens;
+    private final TokenStore tokens;
     private final Suspension suspension;
     private final Rights rights;
     private final Lease lease;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
     private long refusals;
 
-    private TokenGuard(NodeContext context, Tokens tokens, Suspension suspension) {
+    private TokenGuard(NodeContext context, TokenStore tokens, Suspension suspension) {
         this.context = context;
         this.tokens = tokens;
         this.suspension = suspension;
@@ -68,7 +68,7 @@ final class TokenGuard implements Access {
 
     static TokenGuard start(NodeContext context, Security security) {
         Suspension suspension = new Suspension(context);
-        TokenGuard guard = new TokenGuard(context, new Tokens(context.catalog(), security, suspension), suspension);
+        TokenGuard guard = new TokenGuard(context, new TokenStore(context.catalog(), security, suspension), suspension);
         suspension.onBegun(() -> context.loop().schedule(LAST_ANSWER_MICROS, guard::endSuspended));
         context.dispatcher()
                 .serve(WhoAmI.class, (link, who) -> completedFuture(new Identity(guard.clientOf(link).token)));
@@ -180,7 +180,7 @@ final class TokenGuard implements Access {
         String tenant = tokens.isOfFrontends(token) ? FairShare.EVERYONE : token.name();
         Runnable disconnect = tenants.connect("native", tenant);
         tenants.identify(link, tenant);
-        clients.put(link, new Client(token, new Writes(context.catalog(), token)));
+        clients.put(link, new Client(token, new WriteAuthorizer(context.catalog(), token)));
         link.onClosed(reason -> {
             clients.remove(link);
             disconnect.run();

@@ -1,8 +1,24 @@
 package braid.control;
 
 import braid.catalog.CatalogCopy;
+import braid.metadata.CatalogSync;
+import braid.metadata.Editor;
+import braid.metadata.Surveyor;
 import braid.peer.NodeContext;
+import braid.placement.FailureDetector;
+import braid.placement.LeaderHandover;
+import braid.placement.NodeLifecycle;
+import braid.placement.ReplicaAssigner;
+import braid.placement.SlowCheck;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.recovery.ConsentWaits;
+import braid.recovery.Forks;
+import braid.recovery.HistoryCheck;
+import braid.recovery.ReplicaDisposer;
+import braid.recovery.Restores;
+import braid.recovery.RivalCatalogCheck;
+import braid.recovery.ShardFinder;
+import braid.recovery.ShardRecovery;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -17,15 +33,15 @@ public final class Control {
     private final Health health;
     private final Founders founders;
     private final Founding founding;
-    private final Handover handover;
+    private final LeaderHandover handover;
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
         Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
-        handover = new Handover(context, shards.replicas(), catalog);
-        Spreader spreader = new Spreader(context, catalog, editor);
-        Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
+        handover = new LeaderHandover(context, shards.replicas(), catalog);
+        CatalogSync spreader = new CatalogSync(context, catalog, editor);
+        CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
         founders = new Founders(context, shards.replicas(), catalog, greeter);
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
@@ -41,12 +57,12 @@ public final class Control {
         founders.start();
         founding.start(context.dispatcher());
         new Forks(context, catalog).start();
-        new Twins(context, shards.replicas(), catalog).start();
+        new DuplicateNodeCheck(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
         disposer.start(editor);
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
-        new Lookout(context, catalog, shards.replicas(), spreader).start();
+        new RivalCatalogCheck(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
@@ -55,12 +71,12 @@ public final class Control {
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start(shards);
-        new Mover(context, catalog, editor).start();
+        new LayoutChanger(context, catalog, editor).start();
         new StampSync(context).start(editor);
-        new Redater(context, editor).start(shards);
+        new DateShifter(context, editor).start(shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
-        new Duties(catalog, editor, surveyor).start(shards);
+        new NodeLifecycle(catalog, editor, surveyor).start(shards);
         new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);

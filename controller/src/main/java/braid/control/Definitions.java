@@ -9,6 +9,9 @@ import braid.catalog.OffsetBases;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.metadata.RequestOrdering;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -22,6 +25,7 @@ import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.Shards;
 import braid.wire.Bytes;
@@ -117,7 +121,7 @@ final class Definitions {
                     feed.id(),
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
-            editor.orders().check(draft, Orders.feed(name), ticket);
+            editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
     }
@@ -249,7 +253,7 @@ final class Definitions {
             Schema.UsedEras used = usedEras(feed.name());
             draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
             draft.remove(Schema.FEED, id);
-            editor.orders().close(draft, Orders.feed(feed.name()));
+            editor.orders().close(draft, RequestOrdering.feed(feed.name()));
             feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
         }
     }

@@ -36,7 +36,7 @@ final class Founders {
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
-    private final Greeter greeter;
+    private final CatalogDiscovery greeter;
     private final Links links;
     private final List<String> addresses;
     private final Set<Integer> answering = new TreeSet<>();
@@ -52,7 +52,7 @@ final class Founders {
     private long cluster;
     private @Nullable String otherHistory;
 
-    Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, Greeter greeter) {
+    Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter) {
         this.context = context;
         this.replicas = replicas;
         this.catalog = catalog;

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
-import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
+import braid.metadata.CatalogSync;
+import braid.metadata.ControlProtocol.Join;
+import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -31,7 +33,7 @@ final class Joiner {
 
     private final NodeContext context;
     private final CatalogCopy catalog;
-    private final Spreader spreader;
+    private final CatalogSync spreader;
     private final Card card;
     private final Founders founders;
     private final Consumer<BraidException> onRefused;
@@ -46,7 +48,7 @@ final class Joiner {
     Joiner(
             NodeContext context,
             CatalogCopy catalog,
-            Spreader spreader,
+            CatalogSync spreader,
             Founders founders,
             Consumer<BraidException> onRefused) {
         this.onRefused = onRefused;

@@ -13,8 +13,8 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
-import braid.reshape.Grain;
 import braid.reshape.Layouts;
+import braid.reshape.SlotGroup;
 import braid.reshape.Slots;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
@@ -54,23 +54,23 @@ final class LoadMeter {
     }
 
     /** Returns grains that cover all slots in order, weighed by their changes. */
-    CompletableFuture<List<Grain>> measure() {
+    CompletableFuture<List<SlotGroup>> measure() {
         return calculator
                 .submit(() -> Layouts.grainsToMeasure(feed))
                 .thenCompose(this::weigh)
                 .thenCompose(coarse -> {
-                    long total = coarse.stream().mapToLong(Grain::weight).sum();
+                    long total = coarse.stream().mapToLong(SlotGroup::weight).sum();
                     return refine(coarse, Math.max(1, total / feed.streams() / FINEST_SHARE));
                 });
     }
 
-    private CompletableFuture<List<Grain>> refine(List<Grain> grains, long heaviest) {
-        List<Grain> whole = new ArrayList<>();
+    private CompletableFuture<List<SlotGroup>> refine(List<SlotGroup> grains, long heaviest) {
+        List<SlotGroup> whole = new ArrayList<>();
         return calculator
                 .submit(() -> {
-                    List<Grain> halves = new ArrayList<>();
-                    for (Grain grain : grains) {
-                        List<Grain> parts = grain.weight() > heaviest ? slots.halves(grain) : List.of(grain);
+                    List<SlotGroup> halves = new ArrayList<>();
+                    for (SlotGroup grain : grains) {
+                        List<SlotGroup> parts = grain.weight() > heaviest ? slots.halves(grain) : List.of(grain);
                         (parts.size() == 1 ? whole : halves).addAll(parts);
                     }
                     return halves;
@@ -79,12 +79,13 @@ final class LoadMeter {
                         ? completedFuture(halves)
                         : weigh(halves).thenCompose(weighed -> refine(weighed, heaviest)))
                 .thenApply(fine -> Stream.concat(whole.stream(), fine.stream())
-                        .sorted(Comparator.comparingLong(Grain::from))
+                        .sorted(Comparator.comparingLong(SlotGroup::from))
                         .toList());
     }
 
-    private CompletableFuture<List<Grain>> weigh(List<Grain> grains) {
-        Map<Integer, List<Grain>> byShard = grains.stream().collect(groupingBy(Grain::shard, TreeMap::new, toList()));
+    private CompletableFuture<List<SlotGroup>> weigh(List<SlotGroup> grains) {
+        Map<Integer, List<SlotGroup>> byShard =
+                grains.stream().collect(groupingBy(SlotGroup::shard, TreeMap::new, toList()));
         return Futures.all(byShard.entrySet().stream()
                         .map(each -> weigh(each.getKey(), each.getValue()))
                         .toList())
@@ -92,7 +93,7 @@ final class LoadMeter {
     }
 
     /** Where retention has cut into the window, what is left of it counts. */
-    private CompletableFuture<List<Grain>> weigh(int shard, List<Grain> grains) {
+    private CompletableFuture<List<SlotGroup>> weigh(int shard, List<SlotGroup> grains) {
         PartitionSet partitions = partitionsByShard.get(shard);
         if (partitions == null) {
             return completedFuture(
@@ -101,7 +102,7 @@ final class LoadMeter {
         return calculator.submit(() -> cutsOf(grains)).thenCompose(cuts -> weigh(shard, partitions, grains, cuts));
     }
 
-    private long[] cutsOf(List<Grain> grains) {
+    private long[] cutsOf(List<SlotGroup> grains) {
         return grains.stream()
                 .flatMapToLong(grain -> Arrays.stream(slots.partitionsIn(grain).bounds()))
                 .sorted()
@@ -109,7 +110,8 @@ final class LoadMeter {
                 .toArray();
     }
 
-    private CompletableFuture<List<Grain>> weigh(int shard, PartitionSet partitions, List<Grain> grains, long[] cuts) {
+    private CompletableFuture<List<SlotGroup>> weigh(
+            int shard, PartitionSet partitions, List<SlotGroup> grains, long[] cuts) {
         return leaders.call(new Earliest(shard, partitions))
                 .thenCompose(earliest -> count(new Count(shard, partitions, Math.max(since, earliest.stamp()), cuts)))
                 .thenCompose(then -> count(new Count(shard, partitions, Long.MAX_VALUE, cuts))
@@ -127,7 +129,7 @@ final class LoadMeter {
     }
 
     /** Grains do not overlap, so each range of a grain's partitions reaches from one cut to the next. */
-    private long sum(Grain grain, long[] cuts, long[] sums) {
+    private long sum(SlotGroup grain, long[] cuts, long[] sums) {
         long[] bounds = slots.partitionsIn(grain).bounds();
         long sum = 0;
         for (int i = 0; i < bounds.length; i += 2) {

@@ -7,6 +7,8 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.link.Futures;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -15,6 +17,7 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.placement.PlacementPlanner;
 import braid.reshape.Pruning;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
@@ -146,7 +149,7 @@ final class Pruner {
                         .map(part -> leaders.call(new NoteEmptied(part.shard, feed.id(), oldestKept, since)))
                         .toList()))
                 .thenCompose(notes -> context.host()
-                        .worker(Planner.WORKER)
+                        .worker(PlacementPlanner.WORKER)
                         .submit(() -> Pruning.drop(feed, count, lastChangesIn(notes))))
                 .thenCompose(pruned -> editor.edit(draft -> record(draft, feed, pruned)))
                 .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));

@@ -8,14 +8,17 @@ import braid.catalog.Schema;
 import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Member;
 import braid.catalog.Schema.Purged;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
 import braid.model.Stamps;
+import braid.placement.NodeLifecycle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * On the catalog's leader: erases the tombstones of removed records. A copy that is too old to have seen them all is then
  * sent the whole catalog, so tombstones are left for one round, in which every running node hears of them.
- * It also has the {@link Orders} forget their subjects, which may have been dropped.
+ * It also has the {@link braid.metadata.RequestOrdering} forget their subjects, which may have been dropped.
  */
 final class Purger {
     private static final long ROUND_MICROS = 5_000_000;
@@ -37,7 +40,7 @@ final class Purger {
     void start() {
         editor.onLeading(() -> removedMembers().isEmpty()
                 ? completedFuture(null)
-                : editor.edit(draft -> Duties.retire(draft, catalog, removedMembers())));
+                : editor.edit(draft -> NodeLifecycle.retire(draft, catalog, removedMembers())));
         editor.whileLeading(ROUND_MICROS, this::round);
         editor.whileLeading(ORDERS_ROUND_MICROS, this::forgetOldOrders);
     }

@@ -2,9 +2,11 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.control.ControlProtocol.Refresh;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.metadata.CatalogSync;
+import braid.metadata.ControlProtocol.Refresh;
+import braid.metadata.Editor;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
@@ -13,7 +15,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Brings this node's copy up to the present on demand. Requests climb the {@link Tree}, and merge at each step. */
+/** Brings this node's copy up to the present on demand. Requests climb the {@link braid.metadata.CatalogTree}, and merge at each step. */
 final class Refresher {
     private static final long REFRESH_MICROS = 1_000_000;
     private static final long RETRY_MICROS = 25_000;
@@ -21,12 +23,12 @@ final class Refresher {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
-    private final Spreader spreader;
+    private final CatalogSync spreader;
     private final Editor editor;
     private boolean refreshing;
     private @Nullable CompletableFuture<Void> nextRefresh;
 
-    Refresher(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Editor editor) {
+    Refresher(NodeContext context, Shards shards, CatalogCopy catalog, CatalogSync spreader, Editor editor) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;

@@ -10,12 +10,19 @@ import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
-import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.metadata.CatalogSync;
+import braid.metadata.ControlProtocol.Join;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.metadata.Pace;
+import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.placement.PlacementPlanner;
+import braid.placement.ReplicaSets;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
@@ -56,7 +63,7 @@ final class Registrar {
         this.pace = new Pace(context.loop(), catalog);
     }
 
-    void start(Spreader spreader) {
+    void start(CatalogSync spreader) {
         shards.serve(
                 Join.class,
                 (shard, join) -> checkUnique(join.card())
@@ -165,7 +172,7 @@ final class Registrar {
         List<Card> cards = cards();
         int count = context.config().shards() > 0 ? context.config().shards() : Math.max(MIN_SHARDS, 2 * cards.size());
         return context.host()
-                .worker(Planner.WORKER)
+                .worker(PlacementPlanner.WORKER)
                 .submit(() -> ReplicaSets.place(cards, count))
                 .thenCompose(holdings -> editor.edit(draft -> {
                     if (catalog.shards() == 0 && cards.equals(cards())) {

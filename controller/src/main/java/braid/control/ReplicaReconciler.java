@@ -6,11 +6,12 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
-import braid.control.ControlProtocol.Arrived;
-import braid.control.ControlProtocol.CaughtUp;
 import braid.link.Futures;
+import braid.metadata.ControlProtocol.Arrived;
+import braid.metadata.ControlProtocol.CaughtUp;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.placement.LeaderHandover;
 import braid.raft.FollowerView;
 import braid.raft.Members;
 import braid.raft.Role;
@@ -21,7 +22,7 @@ import java.util.List;
 
 /**
  * Brings this node's replicas in line with the catalog: it starts those that it should hold, moves those that it leads,
- * and hands each shard to its preferred leader. The {@link ReplicaDisposer} sees to those that it should not hold.
+ * and hands each shard to its preferred leader. The {@link braid.recovery.ReplicaDisposer} sees to those that it should not hold.
  *
  * <p>The copy may be old, or from an old disk. Starting an untrusted replica and handing over leadership are harmless
  * then. For all else it asks the catalog's leader first.
@@ -34,10 +35,10 @@ final class ReplicaReconciler {
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Joiner joiner;
-    private final Handover handover;
+    private final LeaderHandover handover;
     private boolean confirming;
 
-    ReplicaReconciler(NodeContext context, Shards shards, CatalogCopy catalog, Joiner joiner, Handover handover) {
+    ReplicaReconciler(NodeContext context, Shards shards, CatalogCopy catalog, Joiner joiner, LeaderHandover handover) {
         this.context = context;
         this.shards = shards;
         this.replicas = shards.replicas();
@@ -128,7 +129,7 @@ final class ReplicaReconciler {
                 && members.voters().containsAll(nodes);
     }
 
-    /** Until the {@link Survivor} is done, the shard does not grow. */
+    /** Until the {@link braid.recovery.Survivor} is done, the shard does not grow. */
     private boolean isBeingTakenOver(ReplicaStatus replica) {
         return catalog.get(Schema.TAKEOVER, replica.shard()) != null;
     }

@@ -8,6 +8,8 @@ import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
 import braid.model.ClusterSettings;
 import java.util.List;
 import java.util.Objects;

@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
-import braid.control.ControlProtocol.Report;
 import braid.link.Futures;
+import braid.metadata.ControlProtocol.Report;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;

@@ -3,6 +3,7 @@ package braid.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
+import braid.metadata.Editor;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;

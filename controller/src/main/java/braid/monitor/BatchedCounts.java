@@ -36,7 +36,7 @@ final class BatchedCounts {
 
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
-    private final Sighting sighting;
+    private final HealthSample sighting;
     private final Map<Integer, Map<Count, CompletableFuture<Counted>>> byNode = new TreeMap<>();
     private final Set<String> expiries = new HashSet<>();
     private final Map<Count, Counted> settled = new HashMap<>();
@@ -44,7 +44,7 @@ final class BatchedCounts {
     private long settledBytes;
 
     BatchedCounts(
-            NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable BatchedCounts previous) {
+            NodeContext context, RemoteQueries remoteQueries, HealthSample sighting, @Nullable BatchedCounts previous) {
         this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
         this.context = context;
         this.remoteQueries = remoteQueries;

@@ -11,8 +11,8 @@ import static java.util.stream.Collectors.toList;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Slow;
-import braid.control.ConsentWaits;
 import braid.control.Control;
+import braid.metadata.ConsentWait;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
@@ -58,7 +58,7 @@ final class ClusterDoctor {
     }
 
     static List<Finding> examine(
-            ClusterStatus status, Sighting sighting, Catalog catalog, @Nullable String suspension) {
+            ClusterStatus status, HealthSample sighting, Catalog catalog, @Nullable String suspension) {
         ClusterDoctor doctor = new ClusterDoctor(status);
         if (suspension != null) {
             doctor.add(
@@ -69,11 +69,11 @@ final class ClusterDoctor {
                     "Accept an admin's token, revoke again each that was revoked since, and then accept *.");
         }
         status.nodes().stream()
-                .flatMap(node -> Stream.ofNullable(ConsentWaits.of(catalog, node.id())))
+                .flatMap(node -> Stream.ofNullable(ConsentWait.of(catalog, node.id())))
                 .forEach(wait -> doctor.add(
                         CRITICAL, Ailment.AWAITS_CONSENT, "node " + wait.node(), wait.cause(), wait.remedy()));
         status.nodes().stream()
-                .filter(node -> ConsentWaits.of(catalog, node.id()) == null)
+                .filter(node -> ConsentWait.of(catalog, node.id()) == null)
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
@@ -195,7 +195,7 @@ final class ClusterDoctor {
     }
 
     /** A slow answer must not pass for a wrong clock. */
-    private void examineClocks(Sighting sighting) {
+    private void examineClocks(HealthSample sighting) {
         List<Seen> nodes = sighting.nodes;
         long[] clocks = nodes.stream().mapToLong(Seen::wallMillis).sorted().toArray();
         for (Seen seen : nodes) {

@@ -3,7 +3,7 @@ package braid.monitor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.group.GroupProbe;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -35,7 +35,7 @@ final class LagRound {
 
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
-    private final Sighting sighting;
+    private final HealthSample sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
     private final List<MeasuredGroup> measured = new ArrayList<>();
@@ -44,7 +44,7 @@ final class LagRound {
     private final long mostAtOnce;
     private int mostStreams = 1;
 
-    LagRound(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable LagRound previous) {
+    LagRound(NodeContext context, RemoteQueries remoteQueries, HealthSample sighting, @Nullable LagRound previous) {
         this.context = context;
         this.remoteQueries = remoteQueries;
         this.sighting = sighting;
@@ -80,7 +80,7 @@ final class LagRound {
     }
 
     private CompletableFuture<Void> measure(String name) {
-        int shard = Groups.shardOf(name, Math.max(1, context.catalog().shards()));
+        int shard = GroupRouter.shardOf(name, Math.max(1, context.catalog().shards()));
         Integer leader = sighting.leaderOf(shard);
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))

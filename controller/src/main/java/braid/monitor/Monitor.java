@@ -37,9 +37,9 @@ public final class Monitor {
     private final RemoteQueries remoteQueries;
     private final Reporter reporter;
     private final Control control;
-    private final Recent<Readiness> readiness;
-    private final Recent<Summary> summary;
-    private final Recent<Overview> overview;
+    private final CachedValue<Readiness> readiness;
+    private final CachedValue<Summary> summary;
+    private final CachedValue<Overview> overview;
 
     private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
         this.context = context;
@@ -47,10 +47,10 @@ public final class Monitor {
         this.remoteQueries = new RemoteQueries(context, catalog);
         this.reporter = new Reporter(context, catalog, control, remoteQueries);
         this.control = control;
-        this.readiness =
-                new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog, control::waitingFor)::run);
-        this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
-        this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
+        this.readiness = new CachedValue<>(
+                context.loop(), new ReadinessCheck(context, shards, catalog, control::waitingFor)::run);
+        this.summary = new CachedValue<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
+        this.overview = new CachedValue<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
     }
 
     public static Monitor start(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {

@@ -47,13 +47,13 @@ final class Probe {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
-    private final Recent<Long> freeBytes;
+    private final CachedValue<Long> freeBytes;
 
     Probe(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
-        this.freeBytes = new Recent<>(
+        this.freeBytes = new CachedValue<>(
                 context.loop(), () -> context.host().worker("monitor").submit(this::askDisk));
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 final class ProducerDoctor {
     private ProducerDoctor() {}
 
-    static List<Finding> examine(Sighting sighting) {
+    static List<Finding> examine(HealthSample sighting) {
         return sighting.nodes.stream()
                 .filter(ProbeProtocol.Seen::droppedProducers)
                 .map(

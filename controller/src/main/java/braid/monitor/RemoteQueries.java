@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks any node a question along the {@link Ways}, without a link to it. The questions of one turn of the loop travel
+ * Asks any node a question along the {@link ProbeTree}, without a link to it. The questions of one turn of the loop travel
  * together for as long as their way is the same. A node on the way that does not pass them on is gone around.
  */
 final class RemoteQueries {
@@ -45,7 +45,7 @@ final class RemoteQueries {
     private final NodeContext context;
     private final CatalogCopy catalog;
     private Map<Integer, List<Task>> byNextNode = new TreeMap<>();
-    private @Nullable Ways ways;
+    private @Nullable ProbeTree ways;
 
     RemoteQueries(NodeContext context, CatalogCopy catalog) {
         this.context = context;
@@ -56,7 +56,7 @@ final class RemoteQueries {
     @SuppressWarnings("unchecked") // A request's type says what answers it.
     <R extends Message> CompletableFuture<R> ask(int node, Request<R> request) {
         if (ways == null) {
-            ways = new Ways(catalog);
+            ways = new ProbeTree(catalog);
         }
         Task task =
                 new Task(node == context.self() ? List.of(node) : ways.to(node), request, new CompletableFuture<>());

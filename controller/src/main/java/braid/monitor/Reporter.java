@@ -47,10 +47,10 @@ final class Reporter {
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final RemoteQueries remoteQueries;
-    private final Recent<ClusterStatus> status;
-    private final Recent<Sighting> sighting;
-    private final Recent<List<MeasuredGroup>> groups;
-    private final Recent<Overview> overview;
+    private final CachedValue<ClusterStatus> status;
+    private final CachedValue<HealthSample> sighting;
+    private final CachedValue<List<MeasuredGroup>> groups;
+    private final CachedValue<Overview> overview;
     private @Nullable LagRound lastRound;
     private long streamsMeasured;
 
@@ -62,11 +62,11 @@ final class Reporter {
         this.context = context;
         this.catalog = catalog;
         this.remoteQueries = remoteQueries;
-        this.status = new Recent<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
+        this.status = new CachedValue<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
-        this.sighting = new Recent<>(loop, () -> Sighting.take(context, remoteQueries));
-        this.groups = new Recent<>(loop, this::measureGroups);
-        this.overview = new Recent<>(loop, this::gatherOverview);
+        this.sighting = new CachedValue<>(loop, () -> HealthSample.take(context, remoteQueries));
+        this.groups = new CachedValue<>(loop, this::measureGroups);
+        this.overview = new CachedValue<>(loop, this::gatherOverview);
     }
 
     /** Returns the node that reports: the last of the catalog's that this one can reach, since the first leads it. */
@@ -94,7 +94,7 @@ final class Reporter {
     CompletableFuture<Diagnosis> diagnose() {
         CompletableFuture<Optional<List<MeasuredGroup>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
         CompletableFuture<List<MeasuredGroup>> round = groups.within(Long.MAX_VALUE);
-        CompletableFuture<Sighting> looking = sighting.within(0);
+        CompletableFuture<HealthSample> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
                     List<Finding> findings = new ArrayList<>(examine(cluster, seen, measured.orElse(List.of())));
@@ -124,7 +124,7 @@ final class Reporter {
 
     /** Something is amiss or has moved, so every node is asked, and then any new leader for its traffic. */
     private CompletableFuture<Overview> lookAgain(
-            Traffic first, Sighting earlier, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
+            Traffic first, HealthSample earlier, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
         return sighting.within(surveyAge(MAP_AGE_MICROS))
                 .thenCompose(seen -> seen.equals(earlier) || first.covers(seen)
                         ? overviewOf(first, seen, measuring)
@@ -133,7 +133,7 @@ final class Reporter {
     }
 
     private CompletableFuture<Overview> overviewOf(
-            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
+            Traffic traffic, HealthSample seen, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
         return statusGiven(seen, surveyAge(PAGE_AGE_MICROS))
                 .thenCombine(
                         measuring,
@@ -148,7 +148,7 @@ final class Reporter {
     }
 
     /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */
-    private CompletableFuture<ClusterStatus> statusGiven(Sighting seen, long maxAgeMicros) {
+    private CompletableFuture<ClusterStatus> statusGiven(HealthSample seen, long maxAgeMicros) {
         if (lastStatus != null && seen.confirms(lastStatus)) {
             return CompletableFuture.completedFuture(lastStatus);
         }
@@ -178,7 +178,7 @@ final class Reporter {
         return Math.max(wantedMicros, streamsMeasured * LAG_AGE_MICROS_A_STREAM);
     }
 
-    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<MeasuredGroup> measured) {
+    private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
                 cluster, seen, context.catalog(), context.dispatcher().suspension()));
         Set<Finding> ofAbandoned = new HashSet<>();

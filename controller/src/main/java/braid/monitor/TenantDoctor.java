@@ -10,11 +10,11 @@ import java.util.List;
 final class TenantDoctor {
     private TenantDoctor() {}
 
-    static List<Use> heaviest(Sighting sighting) {
+    static List<Use> heaviest(HealthSample sighting) {
         return Use.heaviest(usesIn(sighting), 1);
     }
 
-    static List<Finding> examine(Sighting sighting) {
+    static List<Finding> examine(HealthSample sighting) {
         return Use.heaviest(usesIn(sighting), Integer.MAX_VALUE).stream()
                 .filter(Use::heldBack)
                 .map(use -> new Finding(
@@ -35,7 +35,7 @@ final class TenantDoctor {
         };
     }
 
-    private static List<Use> usesIn(Sighting sighting) {
+    private static List<Use> usesIn(HealthSample sighting) {
         return sighting.nodes.stream().flatMap(seen -> seen.heaviest().stream()).toList();
     }
 }

@@ -34,7 +34,7 @@ final class Traffic {
     }
 
     /** Asks the nodes that led in a sighting. */
-    static CompletableFuture<Traffic> take(RemoteQueries remoteQueries, CatalogCopy catalog, Sighting sighting) {
+    static CompletableFuture<Traffic> take(RemoteQueries remoteQueries, CatalogCopy catalog, HealthSample sighting) {
         List<Feed> feeds = catalog.feeds().stream()
                 .sorted(Comparator.comparing(Feed::name))
                 .toList();
@@ -43,21 +43,21 @@ final class Traffic {
                 .mapToLong(table -> table.tables().get(0).partitions())
                 .sum();
         int cellPartitions = (int) Math.max(1, (partitions + MAX_CELLS - 1) / MAX_CELLS);
-        return Sighting.ask(remoteQueries, sighting.leadingNodes(), new Look(cellPartitions))
+        return HealthSample.ask(remoteQueries, sighting.leadingNodes(), new Look(cellPartitions))
                 .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions));
     }
 
     /** Returns whether a sighting was calm and still holds. A leader knows of trouble with any of its followers. */
-    boolean confirms(Sighting sighting) {
+    boolean confirms(HealthSample sighting) {
         return sighting.isCalm() && nodes.stream().allMatch(Seen::calm) && covers(sighting);
     }
 
     /** Returns whether each shard's traffic came from the leader that a sighting saw. */
-    boolean covers(Sighting sighting) {
-        return Sighting.leadersIn(nodes).equals(Sighting.leadersIn(sighting.nodes));
+    boolean covers(HealthSample sighting) {
+        return HealthSample.leadersIn(nodes).equals(HealthSample.leadersIn(sighting.nodes));
     }
 
-    List<NodeLoad> loads(Sighting sighting) {
+    List<NodeLoad> loads(HealthSample sighting) {
         Map<Integer, Long> rates = new HashMap<>();
         for (Seen seen : nodes) {
             seen.tables()

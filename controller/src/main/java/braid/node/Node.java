@@ -5,32 +5,32 @@ import braid.access.Security;
 import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
-import braid.control.Forks;
 import braid.fanout.Subscriptions;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.host.Host;
 import braid.host.Loop;
-import braid.link.Beat;
 import braid.link.Dispatcher;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
+import braid.link.TickClock;
 import braid.merge.Locator;
 import braid.merge.Mergers;
 import braid.monitor.Monitor;
 import braid.partition.Storage;
 import braid.peer.Counters;
 import braid.peer.IncomingSubscriptions;
+import braid.peer.IsolationCheck;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
-import braid.peer.Reach;
 import braid.peer.RoundMeter;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
+import braid.recovery.Forks;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
 import braid.shard.PrefixCounts;
@@ -53,7 +53,7 @@ public final class Node {
     private final Access access;
     private final Control control;
     private final Monitor monitor;
-    private final Reach reach;
+    private final IsolationCheck reach;
 
     private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         Loop loop = host.loop();
@@ -73,7 +73,7 @@ public final class Node {
                         catalog.branch().formerName(),
                         catalog.endedHistories()));
         Peers peers = new Peers(loop, links, catalog, config.id());
-        Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
+        TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =
                 new RoundMeter(host, catalog, links, beat, config.tuning().tickMicros());
         context = new NodeContext(
@@ -88,7 +88,7 @@ public final class Node {
                 new Counters(host.loop()));
 
         context.leaders().serve(dispatcher);
-        reach = new Reach(context, ReadClosedStamp::new);
+        reach = new IsolationCheck(context, ReadClosedStamp::new);
         router = new Router(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile(), catalog::dates);
         Upkeep upkeep = new Upkeep(context);
@@ -111,7 +111,7 @@ public final class Node {
         upkeep.start(shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
-        Groups.start(context, shards, access::tokenOf);
+        GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
         access.manageWith(control.editor());
         monitor = Monitor.start(context, shards, catalog, control);
@@ -157,7 +157,7 @@ public final class Node {
         return monitor;
     }
 
-    public Reach reach() {
+    public IsolationCheck reach() {
         return reach;
     }
 

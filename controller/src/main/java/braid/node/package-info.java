@@ -1,8 +1,8 @@
 /**
  * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
  *
- * <p>May use: protocol, access, catalog, config, control, fanout, proxy, group, merge, monitor, partition, peer,
- * replication, shard, topic, upkeep.
+ * <p>May use: protocol, access, catalog, config, control, fanout, group, merge, metadata, monitor, partition, peer,
+ * proxy, recovery, replication, shard, topic, upkeep.
  */
 @NullMarked
 package braid.node;

@@ -56,13 +56,13 @@ public final class Layouts {
                 "A share is 1 to 100 percent, not %d.",
                 share.percent());
         Slots slots = new Slots(feed);
-        List<Grain> grains = slots.grains(1, feed.layout()).stream()
+        List<SlotGroup> grains = slots.grains(1, feed.layout()).stream()
                 .filter(grain -> feed.layout().streamOf(grain.from()) == share.from())
                 .toList();
-        long wanted = Math.max(1, (grains.stream().mapToLong(Grain::weight).sum() * share.percent() + 50) / 100);
+        long wanted = Math.max(1, (grains.stream().mapToLong(SlotGroup::weight).sum() * share.percent() + 50) / 100);
         Ranges ranges = new Ranges(feed);
         for (int i = grains.size() - 1; i >= 0 && wanted > 0; i--) {
-            Grain taken = slots.tail(grains.get(i), wanted);
+            SlotGroup taken = slots.tail(grains.get(i), wanted);
             if (taken.from() < taken.to()) {
                 ranges.give(taken.from(), taken.to(), share.to());
             }
@@ -82,15 +82,15 @@ public final class Layouts {
         }
         Slots slots = new Slots(feed);
         int parts = feed.shards() % streams == 0 ? 1 : slots.partsOfShardFor(streams, GRAINS_PER_STREAM);
-        List<Grain> grains = slots.grains(parts, feed.layout());
-        long light = grains.stream().mapToLong(Grain::weight).sum() / streams / (2 * GRAINS_PER_STREAM);
+        List<SlotGroup> grains = slots.grains(parts, feed.layout());
+        long light = grains.stream().mapToLong(SlotGroup::weight).sum() / streams / (2 * GRAINS_PER_STREAM);
         while (true) {
-            Layout next = Leveller.level(feed, grains, streams);
+            Layout next = StreamBalancer.level(feed, grains, streams);
             if (isEven(next, grains)) {
                 return next;
             }
             // Earlier layouts have cut the shards unevenly, or the partitions lie unevenly in them.
-            List<Grain> finer = grains.stream()
+            List<SlotGroup> finer = grains.stream()
                     .flatMap(grain -> grain.weight() > light ? slots.halves(grain).stream() : Stream.of(grain))
                     .toList();
             if (finer.size() == grains.size()) {
@@ -101,14 +101,14 @@ public final class Layouts {
     }
 
     /** Returns the grains whose load a rebalance starts by measuring. */
-    public static List<Grain> grainsToMeasure(Feed feed) {
+    public static List<SlotGroup> grainsToMeasure(Feed feed) {
         Slots slots = new Slots(feed);
         return slots.grains(slots.partsOfShardFor(feed.streams(), GRAINS_PER_STREAM), feed.layout());
     }
 
     /** Evens out the streams by the weights of {@link #grainsToMeasure}, or of parts of them. */
-    public static Layout rebalance(Feed feed, List<Grain> measured) {
-        return Leveller.level(feed, measured, feed.streams());
+    public static Layout rebalance(Feed feed, List<SlotGroup> measured) {
+        return StreamBalancer.level(feed, measured, feed.streams());
     }
 
     public static void checkCount(int streams) {
@@ -127,7 +127,7 @@ public final class Layouts {
                 MAX_STREAM_PREFIXES);
     }
 
-    private static boolean isEven(Layout layout, List<Grain> grains) {
+    private static boolean isEven(Layout layout, List<SlotGroup> grains) {
         long[] partitions = new long[layout.streams()];
         grains.forEach(grain -> partitions[layout.streamOf(grain.from())] += grain.weight());
         LongSummaryStatistics sizes = Arrays.stream(partitions).summaryStatistics();

@@ -33,7 +33,7 @@ public final class Slots {
         }
     }
 
-    public PartitionSet partitionsIn(Grain grain) {
+    public PartitionSet partitionsIn(SlotGroup grain) {
         return PartitionSet.union(
                 feed.prefixes().isEmpty()
                         ? feed.tables().stream()
@@ -43,7 +43,7 @@ public final class Slots {
     }
 
     /** Returns some slots of one shard, weighed by their partitions. */
-    public Grain grain(long from, long to) {
+    public SlotGroup grain(long from, long to) {
         long partitions = 0;
         if (feed.prefixes().isEmpty()) {
             for (Table table : feed.tables()) {
@@ -54,18 +54,18 @@ public final class Slots {
                     .mapToLong(Slots::sizeOf)
                     .sum();
         }
-        return new Grain(from, to, partitions);
+        return new SlotGroup(from, to, partitions);
     }
 
     /** Cuts each shard into equal parts, and again wherever a range of these layouts starts. */
-    public List<Grain> grains(int partsOfShard, Layout... layouts) {
+    public List<SlotGroup> grains(int partsOfShard, Layout... layouts) {
         return cut(feed, partsOfShard, layouts).stream()
                 .map(grain -> grain(grain.from(), grain.to()))
                 .toList();
     }
 
     /** Returns the same grains unweighed, which costs nothing for each table. */
-    static List<Grain> cut(Feed feed, int partsOfShard, Layout... layouts) {
+    static List<SlotGroup> cut(Feed feed, int partsOfShard, Layout... layouts) {
         long step = Table.SLOTS_PER_SHARD / partsOfShard;
         long[] cuts = LongStream.concat(
                         LongStream.rangeClosed(0, (long) feed.shards() * partsOfShard)
@@ -75,12 +75,12 @@ public final class Slots {
                 .distinct()
                 .toArray();
         return IntStream.range(1, cuts.length)
-                .mapToObj(i -> new Grain(cuts[i - 1], cuts[i], 0))
+                .mapToObj(i -> new SlotGroup(cuts[i - 1], cuts[i], 0))
                 .toList();
     }
 
     /** Returns the longest end of a grain that has at most this many partitions. */
-    public Grain tail(Grain grain, long partitions) {
+    public SlotGroup tail(SlotGroup grain, long partitions) {
         long low = grain.from();
         long high = grain.to();
         while (low < high) {
@@ -91,12 +91,12 @@ public final class Slots {
                 low = middle + 1;
             }
         }
-        return low == grain.to() ? new Grain(low, low, 0) : grain(low, grain.to());
+        return low == grain.to() ? new SlotGroup(low, low, 0) : grain(low, grain.to());
     }
 
     /** Cuts a grain into two with about as many partitions each, or returns it as it is if that cannot be done. */
-    public List<Grain> halves(Grain grain) {
-        Grain tail = tail(grain, grain(grain.from(), grain.to()).weight() / 2);
+    public List<SlotGroup> halves(SlotGroup grain) {
+        SlotGroup tail = tail(grain, grain(grain.from(), grain.to()).weight() / 2);
         return tail.from() == grain.from() || tail.weight() == 0
                 ? List.of(grain)
                 : List.of(grain(grain.from(), tail.from()), tail);

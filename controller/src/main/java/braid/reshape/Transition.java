@@ -17,7 +17,7 @@ public final class Transition {
     private final Feed feed;
     private final Layout before;
     private final Layout after;
-    private final List<Grain> grains;
+    private final List<SlotGroup> grains;
 
     public Transition(Feed feed, Layout before, Layout after) {
         this.feed = feed;
@@ -27,13 +27,13 @@ public final class Transition {
     }
 
     public long partitionsMoved() {
-        return moved().mapToLong(Grain::weight).sum();
+        return moved().mapToLong(SlotGroup::weight).sum();
     }
 
     /** Returns the shards that have partitions which move. */
     public List<Integer> shards() {
         return moved().filter(grain -> grain.weight() > 0)
-                .map(Grain::shard)
+                .map(SlotGroup::shard)
                 .distinct()
                 .toList();
     }
@@ -58,21 +58,21 @@ public final class Transition {
 
     /** Returns the feed's homes, and for each new stream the shard that holds the most of its partitions. */
     public List<Integer> homes() {
-        Map<Integer, Grain> largest = new HashMap<>();
-        for (Grain grain : grains) {
+        Map<Integer, SlotGroup> largest = new HashMap<>();
+        for (SlotGroup grain : grains) {
             largest.merge(
                     after.streamOf(grain.from()), grain, (one, other) -> other.weight() > one.weight() ? other : one);
         }
         List<Integer> homes = new ArrayList<>(feed.homes());
         while (homes.size() < after.streams()) {
-            Grain grain = largest.get(homes.size());
+            SlotGroup grain = largest.get(homes.size());
             homes.add(grain != null ? grain.shard() : homes.size() % feed.shards());
         }
         return homes;
     }
 
     /** Returns each stream before and after; {@code measured} weighs grains by their changes, or is empty. */
-    public List<StreamChange> streams(List<Grain> measured) {
+    public List<StreamChange> streams(List<SlotGroup> measured) {
         long[] partitionsBefore = sums(grains, before);
         long[] partitionsAfter = sums(grains, after);
         long[] changesBefore = sums(measured, before);
@@ -83,13 +83,13 @@ public final class Transition {
                 .toList();
     }
 
-    private long[] sums(List<Grain> weighed, Layout layout) {
+    private long[] sums(List<SlotGroup> weighed, Layout layout) {
         long[] sums = new long[Math.max(before.streams(), after.streams())];
         weighed.forEach(grain -> sums[layout.streamOf(grain.from())] += grain.weight());
         return sums;
     }
 
-    private Stream<Grain> moved() {
+    private Stream<SlotGroup> moved() {
         return grains.stream().filter(grain -> before.streamOf(grain.from()) != after.streamOf(grain.from()));
     }
 }

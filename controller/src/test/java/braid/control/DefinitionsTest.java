@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Kind;
 import braid.client.Admin;
 import braid.link.Futures;
+import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;

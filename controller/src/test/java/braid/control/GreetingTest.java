@@ -3,7 +3,7 @@ package braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.control.ControlProtocol.Join;
+import braid.metadata.ControlProtocol.Join;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;

@@ -2,7 +2,7 @@ package braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.control.ControlProtocol.StartCatalog;
+import braid.metadata.ControlProtocol.StartCatalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.FoundingProtocol.Founded;

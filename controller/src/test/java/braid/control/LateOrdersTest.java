@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
-import braid.control.ControlProtocol.Arrived;
-import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
 import braid.link.Request;
+import braid.metadata.ControlProtocol.Arrived;
+import braid.metadata.ControlProtocol.Join;
+import braid.metadata.RequestOrdering;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CreateFeed;
@@ -52,7 +53,7 @@ class LateOrdersTest {
         cluster.await(admin.dropFeed("changes"));
 
         assertThat(cluster.refusal(deliver(late)).code()).isEqualTo(ErrorCode.CONFLICT);
-        for (int i = 0; i <= Orders.MOST_SUBJECTS; i++) {
+        for (int i = 0; i <= RequestOrdering.MOST_SUBJECTS; i++) {
             cluster.await(admin.createFeed("other" + i, List.of("orders"), 1));
             cluster.await(admin.dropFeed("other" + i));
         }

@@ -7,6 +7,8 @@ import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
+import braid.placement.PlacementPlanner;
+import braid.placement.ReplicaSets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -97,7 +99,7 @@ class PlacementTest {
         form(9, node -> "z" + node % 3);
         IntStream.of(0, 1, 5).forEach(this::lose);
 
-        List<Holding> moves = new Planner(
+        List<Holding> moves = new PlacementPlanner(
                         members.values(), holdings.values(), node -> true, shard -> shard >= 6, node -> false)
                 .plan();
 
@@ -165,7 +167,8 @@ class PlacementTest {
     }
 
     private List<Holding> plan() {
-        return new Planner(members.values(), holdings.values(), node -> true, shard -> true, node -> false).plan();
+        return new PlacementPlanner(members.values(), holdings.values(), node -> true, shard -> true, node -> false)
+                .plan();
     }
 
     private void settle() {

@@ -3,7 +3,7 @@ package braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Start;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.protocol.GroupProtocol.GroupStatus;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class StalledShardsLagTest {
         var catalog = cluster.copy(0);
         String group = IntStream.range(0, 100)
                 .mapToObj(i -> "team" + i)
-                .filter(name -> catalog.replicasOf(Groups.shardOf(name, catalog.shards()))
+                .filter(name -> catalog.replicasOf(GroupRouter.shardOf(name, catalog.shards()))
                         .contains(0))
                 .findFirst()
                 .orElseThrow();

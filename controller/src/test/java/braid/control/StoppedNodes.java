@@ -3,6 +3,7 @@ package braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ChangeFormat;
+import braid.recovery.LeftOutFolder;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -14,13 +15,13 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What an operator does with the nodes that stop after a forced recovery has left them out. */
-final class StoppedNodes {
+public final class StoppedNodes {
     /** The keys of a folder's missing changes, by table, and the missing records of its catalog. */
-    record Salvaged(Map<String, List<String>> keys, List<String> records) {}
+    public record Salvaged(Map<String, List<String>> keys, List<String> records) {}
 
     private StoppedNodes() {}
 
-    static Salvaged salvage(TestCluster cluster, int node) {
+    public static Salvaged salvage(TestCluster cluster, int node) {
         cluster.host(node).restart();
         try {
             LeftOutFolder folder = new LeftOutFolder(cluster.host(node).disk(), shard -> true);
@@ -45,7 +46,7 @@ final class StoppedNodes {
     }
 
     /** Waits until just these nodes have stopped. */
-    static void await(TestCluster cluster, int... nodes) {
+    public static void await(TestCluster cluster, int... nodes) {
         List<String> names = IntStream.of(nodes).mapToObj(node -> "db" + node).toList();
         cluster.world.runUntil(() -> cluster.refusals.keySet().containsAll(names));
         assertThat(cluster.refusals).containsOnlyKeys(names);
@@ -54,7 +55,7 @@ final class StoppedNodes {
     }
 
     /** Does the same, and starts them with a consent. */
-    static void giveUp(TestCluster cluster, int... nodes) {
+    public static void giveUp(TestCluster cluster, int... nodes) {
         await(cluster, nodes);
         cluster.refusals.clear();
         for (int node : nodes) {

@@ -39,15 +39,15 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Real nodes and a real client in a simulated world. Node {@code n} is in zone {@code n % 3}. */
-final class TestCluster {
+public final class TestCluster {
     static final Duration REPLACE_AFTER = Duration.ofSeconds(20);
 
-    final World world;
-    final BraidClient client;
-    final Admin admin;
+    public final World world;
+    public final BraidClient client;
+    public final Admin admin;
 
     /** Why a node stopped by itself, if it was with a refusal. */
-    final Map<String, BraidException> refusals = new TreeMap<>();
+    public final Map<String, BraidException> refusals = new TreeMap<>();
 
     private final int size;
     private final Map<Integer, Node> nodes = new TreeMap<>();
@@ -59,11 +59,11 @@ final class TestCluster {
         this.admin = client.admin();
     }
 
-    static TestCluster unstarted(int size) {
+    public static TestCluster unstarted(int size) {
         return new TestCluster(size, size);
     }
 
-    static TestCluster of(int size) {
+    public static TestCluster of(int size) {
         return of(size, size);
     }
 
@@ -79,7 +79,7 @@ final class TestCluster {
         return "db" + node + ":7400";
     }
 
-    BraidClient connect(int... through) {
+    public BraidClient connect(int... through) {
         SimHost host = world.host("client");
         return BraidClient.builder()
                 .servers(Arrays.stream(through).mapToObj(TestCluster::address).toList())
@@ -88,23 +88,23 @@ final class TestCluster {
                 .build();
     }
 
-    SimHost host(int node) {
+    public SimHost host(int node) {
         return world.host("db" + node);
     }
 
-    Node node(int node) {
+    public Node node(int node) {
         return requireNonNull(nodes.get(node));
     }
 
-    CatalogCopy copy(int node) {
+    public CatalogCopy copy(int node) {
         return (CatalogCopy) node(node).context().catalog();
     }
 
-    void start(int node) {
+    public void start(int node) {
         start(config(node, address(node), founders()));
     }
 
-    void start(NodeConfig config) {
+    public void start(NodeConfig config) {
         nodes.put(config.id(), start(host(config.id()), config));
     }
 
@@ -126,29 +126,29 @@ final class TestCluster {
         }
     }
 
-    NodeConfig config(int node, String address, List<String> founders) {
+    public NodeConfig config(int node, String address, List<String> founders) {
         NodeConfig.Policy policy = new NodeConfig.Policy(Duration.ofHours(24), 0, REPLACE_AFTER);
         return new NodeConfig(
                 node, address, address, "z" + node % 3, founders, size, 0, "", "", policy, NodeConfig.Tuning.DEFAULT);
     }
 
-    List<String> founders() {
+    public List<String> founders() {
         return IntStream.range(0, Math.min(3, size))
                 .mapToObj(TestCluster::address)
                 .toList();
     }
 
-    void kill(int... which) {
+    public void kill(int... which) {
         Arrays.stream(which).forEach(node -> host(node).kill());
     }
 
-    void wipe(int node) {
+    public void wipe(int node) {
         kill(node);
         host(node).disk().wipe();
     }
 
     /** Does what {@code braid node restore} does, to the folders of nodes that are not running. */
-    void nameRestore(String history, int... which) {
+    public void nameRestore(String history, int... which) {
         try {
             for (int node : which) {
                 Anchor.nameRestore(host(node).disk(), history);
@@ -172,7 +172,7 @@ final class TestCluster {
     }
 
     /** Gives the nodes, none of which has started, the files of an archive in {@code src/test/releases}. */
-    void loadDisks(String archive) throws IOException {
+    public void loadDisks(String archive) throws IOException {
         try (ZipFile disks = new ZipFile("src/test/releases/" + archive + ".zip")) {
             for (ZipEntry file : Collections.list(disks.entries())) {
                 String[] path = file.getName().split("/", 2);
@@ -188,7 +188,7 @@ final class TestCluster {
         }
     }
 
-    Bytes readFile(int node, String name) {
+    public Bytes readFile(int node, String name) {
         try (Disk.File file = host(node).disk().open(name)) {
             byte[] content = new byte[(int) file.size()];
             file.read(0, content, 0, content.length);
@@ -198,7 +198,7 @@ final class TestCluster {
         }
     }
 
-    void writeFile(int node, String name, Bytes content) {
+    public void writeFile(int node, String name, Bytes content) {
         try (Disk.File file = host(node).disk().create(name)) {
             file.truncate(0);
             file.write(0, content);
@@ -208,12 +208,12 @@ final class TestCluster {
         }
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         return world.await(future);
     }
 
     /** Runs until a call is refused, and returns the refusal. */
-    BraidException refusal(CompletableFuture<?> future) {
+    public BraidException refusal(CompletableFuture<?> future) {
         world.runUntil(future::isDone);
         assertThat(future).isCompletedExceptionally();
         return (BraidException)
@@ -225,16 +225,16 @@ final class TestCluster {
         return await(admin.initCluster());
     }
 
-    ClusterStatus awaitReady() {
+    public ClusterStatus awaitReady() {
         return await(admin.awaitReady());
     }
 
-    ClusterStatus status() {
+    public ClusterStatus status() {
         return await(admin.status());
     }
 
     /** Looks at the status a few times a second, for up to two minutes. */
-    ClusterStatus awaitStatus(Predicate<ClusterStatus> wanted) {
+    public ClusterStatus awaitStatus(Predicate<ClusterStatus> wanted) {
         ClusterStatus status = status();
         for (int i = 0; i < 480 && !wanted.test(status); i++) {
             world.runFor(Duration.ofMillis(250));
@@ -256,17 +256,17 @@ final class TestCluster {
         return sent;
     }
 
-    void runFor(int millis) {
+    public void runFor(int millis) {
         world.runFor(Duration.ofMillis(millis));
     }
 
     /** Saves the keys {@code prefix + 0} and so on. */
-    List<String> write(String table, String prefix, int count) {
+    public List<String> write(String table, String prefix, int count) {
         return write(table, IntStream.range(0, count).mapToObj(i -> prefix + i).toList());
     }
 
     /** Writes keys of 200 bytes that do not compress, and returns them. */
-    List<String> writeNoise(String table, int count) {
+    public List<String> writeNoise(String table, int count) {
         return write(
                 table, IntStream.range(0, count).mapToObj(i -> world.noise(200)).toList());
     }
@@ -278,7 +278,7 @@ final class TestCluster {
     }
 
     /** Returns the keys of the changes that a reader gets until now. */
-    List<String> read(ReadOptions options) {
+    public List<String> read(ReadOptions options) {
         Reader reader = await(client.openReader(options.untilNow()));
         List<String> keys = new ArrayList<>();
         world.runUntil(() -> {
@@ -294,7 +294,7 @@ final class TestCluster {
         return keys;
     }
 
-    List<String> readAll(String feed) {
+    public List<String> readAll(String feed) {
         return read(ReadOptions.feed(feed).from(Start.earliest()));
     }
 }

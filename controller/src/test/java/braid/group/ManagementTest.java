@@ -194,7 +194,7 @@ class ManagementTest {
         int shards = rig.feed().shards();
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "group" + i)
-                .filter(name -> Groups.shardOf(name, shards) == Groups.shardOf(team.name, shards))
+                .filter(name -> GroupRouter.shardOf(name, shards) == GroupRouter.shardOf(team.name, shards))
                 .limit(count)
                 .toList();
     }

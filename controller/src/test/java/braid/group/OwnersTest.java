@@ -20,9 +20,9 @@ final class OwnersTest {
         GroupRecord old = GroupRecord.ofKafka("", KafkaGroup.NONE);
         DropGroup drop = new DropGroup("old", false, GroupTicket.NONE);
 
-        assertThatCode(() -> new Permit(READER, new ReadKafkaGroup("old")).check(old))
+        assertThatCode(() -> new GroupAuthorizer(READER, new ReadKafkaGroup("old")).check(old))
                 .doesNotThrowAnyException();
-        assertThatCode(() -> new Permit(ADMIN, drop).check(old)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> new Permit(READER, drop).check(old)).hasMessageContaining("--admin '*'");
+        assertThatCode(() -> new GroupAuthorizer(ADMIN, drop).check(old)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> new GroupAuthorizer(READER, drop).check(old)).hasMessageContaining("--admin '*'");
     }
 }

@@ -90,7 +90,7 @@ final class Rig {
     }
 
     int coordinatorOf(Team team) {
-        int shard = Groups.shardOf(team.name, feed().shards());
+        int shard = GroupRouter.shardOf(team.name, feed().shards());
         return IntStream.range(0, nodes.length)
                 .filter(node -> host(node).isUp()
                         && nodes[node].shards().get(shard).replica().isLeader())
@@ -99,13 +99,13 @@ final class Rig {
     }
 
     long entriesInShardOf(Team team) {
-        int shard = Groups.shardOf(team.name, feed().shards());
+        int shard = GroupRouter.shardOf(team.name, feed().shards());
         return nodes[coordinatorOf(team)].shards().replicas().status(shard).lastIndex();
     }
 
     /** Returns the most log that a replica of a group's shard has after its checkpoint. */
     long heldSinceCheckpoint(String group) {
-        int shard = Groups.shardOf(group, feed().shards());
+        int shard = GroupRouter.shardOf(group, feed().shards());
         return Arrays.stream(nodes)
                 .mapToLong(node -> node.shards().get(shard).logBytes())
                 .max()

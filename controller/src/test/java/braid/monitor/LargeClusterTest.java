@@ -36,7 +36,7 @@ final class LargeClusterTest {
 
         assertSeesAll(NODES);
         assertThat(ward.findings()).isEmpty();
-        assertThat(asked.values()).allSatisfy(nodes -> assertThat(nodes).hasSizeLessThan(Ways.BRANCHES + 5));
+        assertThat(asked.values()).allSatisfy(nodes -> assertThat(nodes).hasSizeLessThan(ProbeTree.BRANCHES + 5));
     }
 
     @Test

@@ -25,17 +25,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Three real nodes that hold one shard, with windows of 4 KiB and four of them to a file. */
-final class ReplicaSet {
-    static final List<Integer> NODES = List.of(0, 1, 2);
+public final class ReplicaSet {
+    public static final List<Integer> NODES = List.of(0, 1, 2);
 
     private static final List<String> ADDRESSES = List.of("n0:1", "n1:1", "n2:1");
 
-    final World world = new World(1);
-    final BraidClient client;
+    public final World world = new World(1);
+    public final BraidClient client;
     private final Policy policy;
     private final Node[] nodes = new Node[3];
 
-    ReplicaSet(Duration retention, long retentionBytes) {
+    public ReplicaSet(Duration retention, long retentionBytes) {
         policy = new Policy(retention, retentionBytes, Duration.ofDays(30));
         NODES.forEach(this::start);
         SimHost host = world.host("client");
@@ -48,11 +48,11 @@ final class ReplicaSet {
         world.await(client.admin().createTable("orders", 20));
     }
 
-    SimHost host(int node) {
+    public SimHost host(int node) {
         return world.host("n" + node);
     }
 
-    void start(int node) {
+    public void start(int node) {
         if (!host(node).isUp()) {
             host(node).restart();
         }
@@ -76,22 +76,22 @@ final class ReplicaSet {
         }
     }
 
-    Shard shard(int node) {
+    public Shard shard(int node) {
         return nodes[node].shards().get(0);
     }
 
-    int leader() {
+    public int leader() {
         return NODES.stream()
                 .filter(node -> host(node).isUp() && shard(node).replica().isLeader())
                 .findFirst()
                 .orElseThrow();
     }
 
-    List<String> files(int node) {
+    public List<String> files(int node) {
         return host(node).disk().list("history.0.");
     }
 
-    long counter(int node, String name) {
+    public long counter(int node, String name) {
         return nodes[node].context().counters().read().stream()
                 .filter(counter -> counter.name().equals(name))
                 .findFirst()
@@ -100,7 +100,7 @@ final class ReplicaSet {
     }
 
     /** Saves a window's worth of changes this many times. */
-    void write(int windows) {
+    public void write(int windows) {
         for (int i = 0; i < windows; i++) {
             world.await(Futures.all(IntStream.range(0, 4)
                     .mapToObj(key ->
@@ -109,7 +109,7 @@ final class ReplicaSet {
         }
     }
 
-    void runFor(int seconds) {
+    public void runFor(int seconds) {
         world.runFor(Duration.ofSeconds(seconds));
     }
 
@@ -132,7 +132,7 @@ final class ReplicaSet {
     }
 
     /** Returns the number of changes that the replicas retain, having checked that they agree. */
-    int retainedChanges() {
+    public int retainedChanges() {
         List<Run> runs = retained(leader());
         NODES.stream()
                 .filter(node -> host(node).isUp())

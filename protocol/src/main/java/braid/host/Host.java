@@ -28,5 +28,5 @@ public interface Host {
     /** Returns the worker of this name, starting it on first use. */
     Worker worker(String name);
 
-    Calculator calculator();
+    ComputePool calculator();
 }

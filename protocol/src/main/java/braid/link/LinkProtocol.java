@@ -135,7 +135,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     @Tag(4)
     public record Done() implements Message {}
 
-    /** Asks a node for the time of its {@link Beat}. A node that asks adds its load and that of those who ask it. */
+    /** Asks a node for the time of its {@link TickClock}. A node that asks adds its load and that of those who ask it. */
     @Tag(5)
     public record ReadBeat(Load load) implements Request<Time> {
         public ReadBeat() {
@@ -163,7 +163,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** A node's {@link Beat}: its time, the length of its tick, and how many proxies each level of routing uses. */
+    /** A node's {@link TickClock}: its time, the length of its tick, and how many proxies each level of routing uses. */
     @Tag(6)
     public record Time(long micros, long tickMicros, int proxies) implements Message {}
 }

@@ -24,7 +24,7 @@ public final class Links {
     final Loop loop;
     final Dispatcher dispatcher;
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
-    final Patience patience = new Patience();
+    final AnswerTimeout patience = new AnswerTimeout();
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
@@ -151,7 +151,7 @@ public final class Links {
     private Link start(Link link, Function<Connection.Listener, Connection> connector) {
         if (open.isEmpty()) {
             sweptAt = loop.nowMicros();
-            sweeper = loop.every(Patience.SWEEP_MICROS, this::sweep);
+            sweeper = loop.every(AnswerTimeout.SWEEP_MICROS, this::sweep);
         }
         open.add(link);
         link.start(connector.apply(link.listener));

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides when a batch goes. After a quiet spell it goes at once, and so does a second one. Otherwise it goes at a
- * fixed phase of the {@link Beat}'s next tick, so that all senders wake their receivers together and a change passes
+ * fixed phase of the {@link TickClock}'s next tick, so that all senders wake their receivers together and a change passes
  * every stage within one tick.
  */
 public final class Pacer {

@@ -22,7 +22,7 @@ final class Prober implements Liveness {
 
     private final Link link;
     private final Links links;
-    private final Patience.Peak roundTrips = new Patience.Peak();
+    private final AnswerTimeout.Peak roundTrips = new AnswerTimeout.Peak();
 
     /** The greeting is the first echo. */
     private boolean asking = true;
@@ -69,7 +69,7 @@ final class Prober implements Liveness {
         } else if (asking && message instanceof EchoReply reply) {
             long micros = links.loop.nowMicros() - askedAt;
             roundTrips.observe(micros);
-            slowestEcho = Math.max(slowestEcho, micros - Math.min(reply.heldMicros(), Patience.SWEEP_MICROS));
+            slowestEcho = Math.max(slowestEcho, micros - Math.min(reply.heldMicros(), AnswerTimeout.SWEEP_MICROS));
             onAnswered();
         }
     }
@@ -83,7 +83,7 @@ final class Prober implements Liveness {
         sweepsSinceSent++;
         roundTrips.fade();
         slowestEcho = Math.max(slowestEcho, links.patience.lateMicros()); // Any echo would have waited as long.
-        if (sweepsSinceHeard >= Patience.MOST_SWEEPS) {
+        if (sweepsSinceHeard >= AnswerTimeout.MOST_SWEEPS) {
             link.giveUp("no answer");
         } else if (asking) {
             judge(Math.min(sweepsSinceAsked, sweepsSinceHeard + 1), "no answer");
@@ -120,7 +120,7 @@ final class Prober implements Liveness {
     @Override
     public long takeSlowestEchoMicros() {
         long soFar = asking && !doubted && sweepsSinceHeard <= ECHO_SWEEPS && link.remote() != null
-                ? links.loop.nowMicros() - askedAt - Patience.SWEEP_MICROS
+                ? links.loop.nowMicros() - askedAt - AnswerTimeout.SWEEP_MICROS
                 : 0;
         long slowest = Math.max(slowestEcho, soFar);
         slowestEcho = 0;
@@ -148,7 +148,7 @@ final class Prober implements Liveness {
     private void judge(int sweepsOverdue, String why) {
         boolean greeted = link.remote() != null;
         int patience = greeted ? links.patience.sweepsForEcho(roundTrips) : links.patience.sweepsForGreeting();
-        if (sweepsOverdue > Patience.MOST_SWEEPS) {
+        if (sweepsOverdue > AnswerTimeout.MOST_SWEEPS) {
             link.giveUp(why);
         } else if (sweepsOverdue >= patience && !doubted) {
             doubted = true;

@@ -251,7 +251,7 @@ public record Piece(
     }
 
     /** Returns whether a change of some partitions has a time at or after this one. It expands the piece. */
-    public boolean reaches(PartitionSet partitions, Moment moment) {
+    public boolean reaches(PartitionSet partitions, SearchTime moment) {
         List<Run> runs = new ArrayList<>();
         collect(run -> partitions.contains(run.partition()), runs);
         ChangeFormat change = new ChangeFormat();

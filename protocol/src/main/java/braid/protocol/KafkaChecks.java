@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaChecks implements Vocabulary.Protocol {
     /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
     @Tag(220)
-    public record DrawLine() implements Request<Line> {}
+    public record DrawLine() implements Request<StampBarrier> {}
 
     /**
      * Writes that were acknowledged before the request have stamps before this millisecond, and none that is sent after
@@ -23,8 +23,8 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      * @param reached how far the surviving replicas of some of those had come
      */
     @Tag(221)
-    public record Line(long millis, long silentShards, List<Reached> reached) implements Message {
-        public static final Line NONE = new Line(0, 0, List.of());
+    public record StampBarrier(long millis, long silentShards, List<Reached> reached) implements Message {
+        public static final StampBarrier NONE = new StampBarrier(0, 0, List.of());
 
         /** Returns a stamp that all of a silent shard's writes after the line are above, or the highest for any other shard. */
         public long stampIfSilent(int shard) {
@@ -48,7 +48,7 @@ public final class KafkaChecks implements Vocabulary.Protocol {
 
     /** Asks what a stream of a feed's first layout has had before and after a line. It needs no leader. */
     @Tag(222)
-    public record PeekHistory(int feed, int stream, Line line) implements Request<History> {}
+    public record PeekHistory(int feed, int stream, StampBarrier line) implements Request<History> {}
 
     /**
      * What the replicas that answer know, though they may be behind.

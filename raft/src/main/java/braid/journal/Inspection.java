@@ -26,8 +26,8 @@ public final class Inspection {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> headless = new ArrayList<>();
         try {
-            Recovery.scan(disk, found, headless);
-            List<StoredSegment> live = Recovery.lastCompleteRun(found);
+            JournalRecovery.scan(disk, found, headless);
+            List<StoredSegment> live = JournalRecovery.lastCompleteRun(found);
             for (StoredSegment segment : live) {
                 segment.replay(kept);
             }
@@ -45,7 +45,7 @@ public final class Inspection {
             }
             return EndMark.isReachedBy(live, disk);
         } finally {
-            Recovery.close(found, headless);
+            JournalRecovery.close(found, headless);
         }
     }
 

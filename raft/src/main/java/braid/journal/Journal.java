@@ -59,7 +59,7 @@ public final class Journal {
     private boolean startScheduled;
     private boolean writeRefused;
     /** What the start found, until there has been room to secure it. Nothing is written before. */
-    private @Nullable Recovery unsecured;
+    private @Nullable JournalRecovery unsecured;
 
     private BooleanSupplier needsMark = () -> false;
     private @Nullable EndMark end;
@@ -83,8 +83,9 @@ public final class Journal {
     }
 
     /** Blocks to hand over each surviving record with its place, in order. All of them are durable, or else the journal {@link #isWaitingForRoom}, and they are with the next sync. */
-    public static Journal open(Host host, int segmentBytes, BiConsumer<Bytes, Place> replay) throws IOException {
-        Recovery found = Recovery.of(host.disk());
+    public static Journal open(Host host, int segmentBytes, BiConsumer<Bytes, RecordAddress> replay)
+            throws IOException {
+        JournalRecovery found = JournalRecovery.of(host.disk());
         boolean secured = found.secure(host.disk());
         KeptSegments kept = new KeptSegments(host, found.files());
         Journal journal;
@@ -108,7 +109,7 @@ public final class Journal {
             journal.live.put(segment.number(), segment.file());
             // A copy, or one record that is kept would keep its whole segment in memory.
             segment.replay(record -> replay.accept(
-                    Bytes.of(record.copy()), Place.of(segment.number(), segment.file(), record.offset())));
+                    Bytes.of(record.copy()), RecordAddress.of(segment.number(), segment.file(), record.offset())));
         }
         journal.markFound = EndMark.load(host.disk()) != null;
         if (secured) {
@@ -122,12 +123,12 @@ public final class Journal {
     }
 
     /** Adds a record, whose parts the next {@link #sync()} joins and writes, and returns its place. */
-    public Place append(List<Bytes> record) {
+    public RecordAddress append(List<Bytes> record) {
         int bytes = Bytes.lengthOf(record);
         check(bytes <= Limits.FRAME_BYTES, "A record is too large for the journal", bytes);
         place(Frame.DATA, record);
         end = new EndMark(header.number(), length);
-        return Place.of(header.number(), openFile(), length - bytes);
+        return RecordAddress.of(header.number(), openFile(), length - bytes);
     }
 
     /**
@@ -319,7 +320,7 @@ public final class Journal {
         List<SegmentWrite> writes = commit.writes;
         boolean isFirstMark = mark != null && !markSaved;
         boolean dropsMark = mark == null && markFound;
-        Recovery found = unsecured;
+        JournalRecovery found = unsecured;
         // No room is set aside for a kept segment or a new mark, nor for any write where files are copied on write. The
         // spare files are that room.
         SegmentFile toFree = writeRefused ? spares.surrender() : null;

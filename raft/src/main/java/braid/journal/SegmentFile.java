@@ -1,7 +1,7 @@
 package braid.journal;
 
 import braid.host.Disk;
-import braid.host.Salvage;
+import braid.host.UnreadablePages;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -39,7 +39,7 @@ record SegmentFile(String name, Disk.File file, int keptId) {
     /** Gives zeros for the pages that cannot be read, and then names the file. */
     Bytes readAll(Consumer<String> onUnreadable) throws IOException {
         byte[] content = new byte[Math.toIntExact(file.size())];
-        if (!Salvage.read(file, 0, content)) {
+        if (!UnreadablePages.read(file, 0, content)) {
             onUnreadable.accept(name);
         }
         return Bytes.of(content);

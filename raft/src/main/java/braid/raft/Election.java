@@ -15,7 +15,7 @@ final class Election {
     /** A learner stands last, for when it alone has the best log and the voters cannot win without it. */
     private static final int LEARNER_TICKS = 20;
 
-    private final Self self;
+    private final ReplicaState self;
     private final TermInquiry inquiry;
     private final Predicate<LogPosition> leastLog;
     private final Runnable enterNextTerm;
@@ -26,7 +26,7 @@ final class Election {
     private int attempts;
 
     /** Starts after the inquiry, which found the present term and a test for leaders' logs. */
-    Election(Self self, TermInquiry inquiry, Runnable enterNextTerm) {
+    Election(ReplicaState self, TermInquiry inquiry, Runnable enterNextTerm) {
         this.self = self;
         this.inquiry = inquiry;
         this.leastLog = inquiry.leastLog();

@@ -15,7 +15,7 @@ final class Following {
     private static final int DOUBT_TICKS = 14;
     private static final int BEHIND_TICKS = 10;
 
-    private final Self self;
+    private final ReplicaState self;
     private int leader = Raft.NO_LEADER;
     private boolean believed;
     private boolean leaderInTouch;
@@ -29,7 +29,7 @@ final class Following {
     private int doubtTicks;
     private int behindTicks;
 
-    Following(Self self) {
+    Following(ReplicaState self) {
         this.self = self;
     }
 

@@ -25,7 +25,7 @@ final class Leadership {
 
     private record Trial(int voter, long index) {}
 
-    private final Self self;
+    private final ReplicaState self;
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     /** The commit index at each of the last ticks, oldest first. Only status depends on it. */
@@ -43,7 +43,8 @@ final class Leadership {
     private int ticksWithoutCommit;
 
     /** Opens the term with an entry, which names the members if they are given. */
-    Leadership(Self self, Map<Integer, Ballot.Cast> votes, @Nullable Members members, List<Integer> wantedVoters) {
+    Leadership(
+            ReplicaState self, Map<Integer, Ballot.Cast> votes, @Nullable Members members, List<Integer> wantedVoters) {
         this.self = self;
         this.wantedVoters = wantedVoters;
         recentCommits.add(self.commit());

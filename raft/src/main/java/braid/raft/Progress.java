@@ -18,7 +18,7 @@ final class Progress {
     private static final int INSTALL_PAUSE_TICKS = 10;
 
     final int node;
-    private final Self self;
+    private final ReplicaState self;
     private long incarnation = RaftMessage.ANYONE;
     private boolean trusted;
     private long trustIndex;
@@ -40,7 +40,7 @@ final class Progress {
     private boolean noticeDue;
 
     /** Starts by assuming that the follower has the log so far. */
-    Progress(Self self, int node) {
+    Progress(ReplicaState self, int node) {
         this.self = self;
         this.node = node;
         sent = self.log.lastIndex();

@@ -39,9 +39,9 @@ public final class Raft {
     public static final int NO_LEADER = -1;
     public static final long TICK_MICROS = 50_000;
 
-    private final Self self;
+    private final ReplicaState self;
     private final RaftLog log;
-    private final RollCall rollCall;
+    private final AbsenceDetector rollCall;
     private @Nullable TermInquiry inquiry;
     /** Null exactly while there is an inquiry. */
     private @Nullable Election election;
@@ -63,8 +63,8 @@ public final class Raft {
             List<Entry> entries,
             Environment environment) {
         log = new RaftLog(state.firstMembers(), checkpoint, entries);
-        self = new Self(shard, node, state, log, environment);
-        rollCall = new RollCall(self);
+        self = new ReplicaState(shard, node, state, log, environment);
+        rollCall = new AbsenceDetector(self);
         following = new Following(self);
         inquiry = new TermInquiry(self);
     }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 final class SharedPast {
     private SharedPast() {}
 
-    static long lastStampOf(Self self, Map<Integer, Ballot.Cast> votes) {
+    static long lastStampOf(ReplicaState self, Map<Integer, Ballot.Cast> votes) {
         RaftLog log = self.log;
         Map<Integer, Long> held = new TreeMap<>();
         long rivalTerm = -1;

@@ -21,7 +21,7 @@ final class TermInquiry {
     /** How long to wait for everyone before settling for less, which costs an election. */
     private static final int PATIENCE_TICKS = 20;
 
-    private final Self self;
+    private final ReplicaState self;
     private final TreeSet<Integer> asked = new TreeSet<>();
     private final TreeMap<Integer, Answer> answers = new TreeMap<>();
     /** The members that its maker named, while this replica may be one that is still to join them. */
@@ -34,7 +34,7 @@ final class TermInquiry {
     private long highestCommit;
     private int ticks;
 
-    TermInquiry(Self self) {
+    TermInquiry(ReplicaState self) {
         this.self = self;
         members = self.members();
         membersIndex = self.log.membersIndex();

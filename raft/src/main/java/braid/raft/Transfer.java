@@ -12,13 +12,13 @@ final class Transfer {
     private static final int DRAIN_TICKS = 6;
 
     final Progress successor;
-    private final Self self;
+    private final ReplicaState self;
     private final long catchUpIndex;
     private int ticksLeft = CATCH_UP_TICKS;
     private boolean draining;
     private boolean told;
 
-    Transfer(Self self, Progress successor) {
+    Transfer(ReplicaState self, Progress successor) {
         this.self = self;
         this.successor = successor;
         this.catchUpIndex = self.log.lastIndex();

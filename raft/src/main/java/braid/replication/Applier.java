@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +27,12 @@ final class Applier {
         }
     }
 
-    private final Calculator calculator;
+    private final ComputePool calculator;
     private final long bytesForAThread;
     private final List<Backlog> backlogs = new ArrayList<>();
 
     /** A thread is woken for so many bytes of entries. */
-    Applier(Calculator calculator, long bytesForAThread) {
+    Applier(ComputePool calculator, long bytesForAThread) {
         this.calculator = calculator;
         this.bytesForAThread = bytesForAThread;
     }

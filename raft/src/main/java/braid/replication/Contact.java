@@ -47,7 +47,7 @@ final class Contact {
     private final long ownIncarnation;
     private final Transport transport;
     private final Listener listener;
-    private final Processes processes;
+    private final NodeProcesses processes;
     private final Supplier<List<KnownProcess>> toTell;
     /** The node's processes that are not replaced, each with the number of messages sent before it was known. */
     private final Map<Long, Long> claimants = new TreeMap<>();
@@ -80,7 +80,7 @@ final class Contact {
             long ownIncarnation,
             Transport transport,
             Listener listener,
-            Processes processes,
+            NodeProcesses processes,
             Supplier<List<KnownProcess>> toTell) {
         this.node = node;
         this.ownIncarnation = ownIncarnation;

@@ -12,13 +12,13 @@ final class Contacts {
     private final long incarnation;
     private final Transport transport;
     private final Contact.Listener listener;
-    private final Processes processes;
+    private final NodeProcesses processes;
     private final Int2ObjectHashMap<Contact> byNode = new Int2ObjectHashMap<>();
     private final IntHashSet needed = new IntHashSet();
     /** A copy to go through, since one contact's news may bring up another. */
     private List<Contact> all = List.of();
 
-    Contacts(int self, long incarnation, Transport transport, Contact.Listener listener, Processes processes) {
+    Contacts(int self, long incarnation, Transport transport, Contact.Listener listener, NodeProcesses processes) {
         this.self = self;
         this.incarnation = incarnation;
         this.transport = transport;

@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.raft.Entry;
 import braid.wire.Bytes;
 import java.util.List;
@@ -18,7 +18,7 @@ final class Footprint {
     private long checkpointSegment = NOWHERE;
 
     /** Notes a record, with the parts in which it was written or read. */
-    void add(Stored record, List<Bytes> parts, Place place) {
+    void add(Stored record, List<Bytes> parts, RecordAddress place) {
         long segment = place.segment();
         if (record instanceof Stored.Entries more) {
             if (place.isKept() || !addressByIndex.isEmpty()) {
@@ -43,9 +43,9 @@ final class Footprint {
         }
     }
 
-    /** Returns where the latest copy of an entry's payload begins in a kept segment, or {@link Place#NOT_KEPT}. */
+    /** Returns where the latest copy of an entry's payload begins in a kept segment, or {@link RecordAddress#NOT_KEPT}. */
     long addressOf(long index) {
-        return addressByIndex.getOrDefault(index, Place.NOT_KEPT);
+        return addressByIndex.getOrDefault(index, RecordAddress.NOT_KEPT);
     }
 
     boolean hasCheckpointBefore(long segment) {
@@ -61,7 +61,7 @@ final class Footprint {
     }
 
     /** A payload is found as a slice of one of the parts.  */
-    private void locate(List<Entry> entries, List<Bytes> parts, Place place) {
+    private void locate(List<Entry> entries, List<Bytes> parts, RecordAddress place) {
         int part = 0;
         long partAddress = place.address();
         for (Entry entry : entries) {

@@ -41,7 +41,7 @@ final class HostedReplica implements Replica {
     private record Fetch(Checkpoint checkpoint, int fromNode) {}
 
     private final int shard;
-    private final Surroundings node;
+    private final ReplicaEnvironment node;
     private final Footprint footprint;
     private final ReplicaIo io;
     private final Raft raft;
@@ -51,7 +51,7 @@ final class HostedReplica implements Replica {
     private long applied;
     private CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
 
-    private final Laziness laziness;
+    private final ApplyDelay laziness;
     private boolean awaited;
     private @Nullable Fetch fetchDue;
     /** From the start of a fetch until the state machine has the checkpoint. */
@@ -62,7 +62,7 @@ final class HostedReplica implements Replica {
     private boolean syncing;
     private boolean removed;
 
-    HostedReplica(int shard, Surroundings node, HardState state, Replay stored, StateMachine.Factory factory) {
+    HostedReplica(int shard, ReplicaEnvironment node, HardState state, Replay stored, StateMachine.Factory factory) {
         this.shard = shard;
         this.node = node;
         footprint = stored.footprint;
@@ -73,7 +73,7 @@ final class HostedReplica implements Replica {
         raft = new Raft(shard, node.self(), state, stored.checkpoint(), stored.entries(), io);
         applied = raft.commitIndex();
         raft.onKnownCommitted(stored.commit());
-        laziness = new Laziness(node.budgets());
+        laziness = new ApplyDelay(node.budgets());
         standing = standing();
         machine = factory.create(this, stored.checkpoint());
     }

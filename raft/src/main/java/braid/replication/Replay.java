@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.HardState;
@@ -20,7 +20,7 @@ final class Replay {
     private @Nullable Checkpoint checkpoint;
     private @Nullable Tombstone tombstone;
 
-    void add(Stored record, Bytes encoded, Place place) {
+    void add(Stored record, Bytes encoded, RecordAddress place) {
         footprint.add(record, List.of(encoded), place);
         add(record);
     }

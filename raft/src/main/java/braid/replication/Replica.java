@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.model.Limits;
 import braid.raft.Entry;
 import braid.raft.Members;
@@ -62,7 +62,7 @@ public interface Replica {
 
     /**
      * Returns where the payload of an entry after the checkpoint lies in a kept segment of the journal, or {@link
-     * Place#NOT_KEPT}. That segment has not been released. The bytes are there once {@link #whenSaved} completes.
+     * RecordAddress#NOT_KEPT}. That segment has not been released. The bytes are there once {@link #whenSaved} completes.
      */
     long addressOf(long index);
 

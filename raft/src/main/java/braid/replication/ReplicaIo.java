@@ -15,12 +15,12 @@ import java.util.random.RandomGenerator;
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
     private final int shard;
-    private final Surroundings node;
+    private final ReplicaEnvironment node;
     private final Footprint footprint;
     private final ObjIntConsumer<Checkpoint> fetcher;
     private boolean written;
 
-    ReplicaIo(int shard, Surroundings node, Footprint footprint, ObjIntConsumer<Checkpoint> fetcher) {
+    ReplicaIo(int shard, ReplicaEnvironment node, Footprint footprint, ObjIntConsumer<Checkpoint> fetcher) {
         this.shard = shard;
         this.node = node;
         this.footprint = footprint;

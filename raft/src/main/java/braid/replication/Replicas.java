@@ -50,11 +50,11 @@ public final class Replicas {
 
     private final Loop loop;
     private final StateMachine.Factory factory;
-    private final Processes processes = new Processes();
+    private final NodeProcesses processes = new NodeProcesses();
     private final Contacts contacts;
     private final GroupCommit commits;
-    private final Surroundings surroundings;
-    private final Absences absences;
+    private final ReplicaEnvironment surroundings;
+    private final MissingReplicas absences;
     private final Applier applier;
     private final LogMemory memory;
     private final JournalRoom room;
@@ -77,8 +77,9 @@ public final class Replicas {
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         room = new JournalRoom(commits, self, this::canSave);
-        surroundings = new Surroundings(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++);
-        absences = new Absences(surroundings, this::create);
+        surroundings =
+                new ReplicaEnvironment(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++);
+        absences = new MissingReplicas(surroundings, this::create);
     }
 
     /**

@@ -54,7 +54,7 @@ sealed interface Stored {
     @Tag(4)
     record Removed(int shard, Tombstone tombstone) implements Stored {}
 
-    /** Adds to the {@link Processes}. Whatever is saved with the help of a process comes after this in the journal. */
+    /** Adds to the {@link NodeProcesses}. Whatever is saved with the help of a process comes after this in the journal. */
     @Tag(5)
     record Met(List<KnownProcess> processes) implements Stored {
         /** Returns no shard's number. */

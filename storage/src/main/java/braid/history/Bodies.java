@@ -1,6 +1,6 @@
 package braid.history;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ final class Bodies {
     private static List<Bytes> fromJournal(HistoryFile file, List<StoredPiece> neighbours) throws IOException {
         long start = neighbours.get(0).address();
         StoredPiece last = neighbours.get(neighbours.size() - 1);
-        Bytes span = file.readKept(Place.idOf(start), Place.offsetOf(start), last.address() + last.length() - start);
+        Bytes span = file.readKept(
+                RecordAddress.idOf(start), RecordAddress.offsetOf(start), last.address() + last.length() - start);
         List<Bytes> bodies = new ArrayList<>(neighbours.size());
         for (StoredPiece piece : neighbours) {
             Bytes body = span == null ? null : span.slice((int) (piece.address() - start), piece.length());
@@ -52,8 +53,8 @@ final class Bodies {
         StoredPiece last = neighbours.get(neighbours.size() - 1);
         Bytes span = file.read(start, last.home() + last.length() - start);
         return neighbours.stream()
-                .map(piece ->
-                        Frames.verified(span.slice((int) (piece.home() - start), piece.length()), piece.checksum()))
+                .map(piece -> ChecksummedFrames.verified(
+                        span.slice((int) (piece.home() - start), piece.length()), piece.checksum()))
                 .toList();
     }
 }

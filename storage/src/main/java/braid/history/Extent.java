@@ -3,7 +3,7 @@ package braid.history;
 /** A window's place in its file and in the stream, without the list of its partitions, which may take megabytes. */
 record Extent(long offset, long endOffset, long after, long through, long highestTime, Loans loans) {
     static Extent of(Window window) {
-        Directory directory = window.directory();
+        WindowDirectory directory = window.directory();
         return new Extent(
                 window.offset(),
                 window.endOffset(),

@@ -1,13 +1,13 @@
 package braid.history;
 
 import braid.history.WindowEncoder.Logged;
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.link.Futures;
 import braid.model.ErrorCode;
-import braid.model.Moment;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.SearchTime;
 import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,9 +87,10 @@ public final class History {
         }
         CompletableFuture<Manifest> done = new CompletableFuture<>();
         List<Logged> logged = pieces.stream()
-                .map(piece -> new Logged(piece, piece.isCompressed() ? journaled.addressOf(piece) : Place.NOT_KEPT))
+                .map(piece ->
+                        new Logged(piece, piece.isCompressed() ? journaled.addressOf(piece) : RecordAddress.NOT_KEPT))
                 .toList();
-        CompletableFuture<Void> saved = logged.stream().anyMatch(each -> each.address() != Place.NOT_KEPT)
+        CompletableFuture<Void> saved = logged.stream().anyMatch(each -> each.address() != RecordAddress.NOT_KEPT)
                 ? journaled.whenSaved()
                 : CompletableFuture.completedFuture(null);
         sealer.add(new Seal(before, logged, saved, latest, archive.clock().millis(), done));
@@ -191,7 +192,7 @@ public final class History {
 
     /** Returns the stamp of the first retained change between two stamps whose time is at or after this one. */
     public CompletableFuture<OptionalLong> firstStampReaching(
-            PartitionSet partitions, long after, long through, Moment moment) {
+            PartitionSet partitions, long after, long through, SearchTime moment) {
         long from = inventory.skipEarlier(after, moment.millis());
         if (from >= through) {
             return CompletableFuture.completedFuture(OptionalLong.empty());

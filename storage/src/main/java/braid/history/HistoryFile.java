@@ -39,7 +39,7 @@ final class HistoryFile implements Closeable {
 
     private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
     private static final int PREAMBLE_BYTES = MAGIC.length() + 2;
-    private static final int FIRST_TRAILER_BYTES = Frames.OVERHEAD + 3 * Long.BYTES;
+    private static final int FIRST_TRAILER_BYTES = ChecksummedFrames.OVERHEAD + 3 * Long.BYTES;
     private static final int TRAILER_BYTES = FIRST_TRAILER_BYTES + 3 * Long.BYTES;
 
     /** Something to do with a file. */
@@ -103,7 +103,7 @@ final class HistoryFile implements Closeable {
         ByteWriter out = new ByteWriter();
         out.writeRaw(MAGIC);
         out.writeFixed(VERSION, 2);
-        Frames.write(out, Records.encode(Header.class, header));
+        ChecksummedFrames.write(out, Records.encode(Header.class, header));
         return out.view();
     }
 
@@ -119,8 +119,8 @@ final class HistoryFile implements Closeable {
         trailer.writeFixed(loans.last(), Integer.BYTES);
         trailer.writeFixed(loans.bytes(), Long.BYTES);
         ByteWriter out = new ByteWriter();
-        Frames.write(out, Records.encode(Summary.class, summary));
-        Frames.write(out, trailer.view());
+        ChecksummedFrames.write(out, Records.encode(Summary.class, summary));
+        ChecksummedFrames.write(out, trailer.view());
         return out.view();
     }
 
@@ -145,8 +145,8 @@ final class HistoryFile implements Closeable {
     /** Returns the window at an offset, which must be the one that follows a stamp. */
     Window window(long offset, long after) throws IOException {
         Bytes frame = frame(offset);
-        Directory directory = Directory.decode(frame);
-        Window window = new Window(directory, offset, offset + Frames.OVERHEAD + frame.length());
+        WindowDirectory directory = WindowDirectory.decode(frame);
+        Window window = new Window(directory, offset, offset + ChecksummedFrames.OVERHEAD + frame.length());
         expect(directory.shard() == shard && directory.after() == after, "a window is out of place");
         expect(window.endOffset() <= size, "a window is cut short");
         return window;
@@ -168,7 +168,7 @@ final class HistoryFile implements Closeable {
         List<Extent> windows = new ArrayList<>();
         TreeMap<Long, Long> masks = new TreeMap<>();
         follow(wholeHeader().length(), count, windows, (directory, index) -> {
-            for (Directory.Entry entry : directory.entries()) {
+            for (WindowDirectory.Entry entry : directory.entries()) {
                 masks.merge(entry.partition(), 1L << index, (a, b) -> a | b);
             }
         });
@@ -188,7 +188,7 @@ final class HistoryFile implements Closeable {
     }
 
     /** Holds one directory at a time: those of a whole file may not fit in the heap. */
-    private void follow(long firstOffset, int count, List<Extent> windows, ObjIntConsumer<Directory> visit)
+    private void follow(long firstOffset, int count, List<Extent> windows, ObjIntConsumer<WindowDirectory> visit)
             throws IOException {
         long offset = firstOffset;
         long after = start;
@@ -281,10 +281,10 @@ final class HistoryFile implements Closeable {
     }
 
     private Bytes frame(long offset) throws IOException {
-        ByteReader head = read(offset, Frames.OVERHEAD).reader();
+        ByteReader head = read(offset, ChecksummedFrames.OVERHEAD).reader();
         long length = head.readFixed(4);
         expect(length > 0, "a frame is empty"); // Zeros would pass for one, checksum and all.
-        return Frames.verified(read(offset + Frames.OVERHEAD, length), (int) head.readFixed(4));
+        return ChecksummedFrames.verified(read(offset + ChecksummedFrames.OVERHEAD, length), (int) head.readFixed(4));
     }
 
     private Disk.File open() throws IOException {

@@ -1,11 +1,11 @@
 package braid.history;
 
 import braid.host.Disk;
-import braid.model.Moment;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
+import braid.model.SearchTime;
 import braid.model.Stamps;
 import braid.readiness.RunCollector;
 import braid.readiness.Tally;
@@ -118,7 +118,7 @@ final class HistoryReader {
         for (int index = 0; index <= last; index++) {
             if ((route.ready >>> index & 1) != 0) {
                 Window window = window(historyView, summary, index);
-                for (Directory.Entry entry : window.directory().entries()) {
+                for (WindowDirectory.Entry entry : window.directory().entries()) {
                     tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
@@ -135,7 +135,7 @@ final class HistoryReader {
     }
 
     /** Looks for a change whose time is at or after this one, as far as the end of a file or of a window that may have one. */
-    Search search(HistoryView historyView, PartitionSet partitions, long after, Moment moment) {
+    Search search(HistoryView historyView, PartitionSet partitions, long after, SearchTime moment) {
         if (after < historyView.trimmedThrough() && after < historyView.firstStart()) {
             return new Search(historyView.firstStart(), false);
         }

@@ -1,7 +1,7 @@
 package braid.history;
 
 import braid.host.Disk;
-import braid.host.Salvage;
+import braid.host.UnreadablePages;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.io.IOException;
@@ -229,7 +229,7 @@ final class HistoryWriter {
         } catch (Disk.FullException noRoom) {
             throw noRoom;
         } catch (IOException failure) {
-            if (Salvage.replace(disk, name, "salvaged." + HistoryFile.prefix(shard) + "next")) {
+            if (UnreadablePages.replace(disk, name, "salvaged." + HistoryFile.prefix(shard) + "next")) {
                 throw new DamageException(start, name, failure);
             }
             throw new IOException("Could not write " + name + ": " + failure.getMessage(), failure);

@@ -1,6 +1,6 @@
 package braid.history;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.model.Piece;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,7 +9,7 @@ public interface Journaled {
     Journaled NOWHERE = new Journaled() {
         @Override
         public long addressOf(Piece piece) {
-            return Place.NOT_KEPT;
+            return RecordAddress.NOT_KEPT;
         }
 
         @Override
@@ -18,7 +18,7 @@ public interface Journaled {
         }
     };
 
-    /** Returns where a piece's body lies in a kept segment that has not been released, or {@link Place#NOT_KEPT}. */
+    /** Returns where a piece's body lies in a kept segment that has not been released, or {@link RecordAddress#NOT_KEPT}. */
     long addressOf(Piece piece);
 
     /** Completes once the bodies at those addresses are durable. */

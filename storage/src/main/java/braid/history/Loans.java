@@ -1,6 +1,6 @@
 package braid.history;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -15,7 +15,9 @@ public record Loans(int first, int last, long bytes) {
     public static final Loans NONE = new Loans(Integer.MAX_VALUE, 0, 0);
 
     static Loans of(long address, int bytes) {
-        return address == Place.NOT_KEPT ? NONE : new Loans(Place.idOf(address), Place.idOf(address), bytes);
+        return address == RecordAddress.NOT_KEPT
+                ? NONE
+                : new Loans(RecordAddress.idOf(address), RecordAddress.idOf(address), bytes);
     }
 
     /** Returns what is left of them if no segment below an id is needed. */

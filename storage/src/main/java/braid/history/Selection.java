@@ -1,7 +1,7 @@
 package braid.history;
 
-import braid.history.Directory.Block;
-import braid.history.Directory.Entry;
+import braid.history.WindowDirectory.Block;
+import braid.history.WindowDirectory.Entry;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;

@@ -1,6 +1,6 @@
 package braid.history;
 
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.model.Piece;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -14,7 +14,7 @@ import java.util.List;
  * the journal has kept is not written there, so its home is a hole until that segment has to go.
  *
  * @param head the piece without its body
- * @param address of the body in the journal, or {@link Place#NOT_KEPT}. Its width is fixed, so that a window has the same
+ * @param address of the body in the journal, or {@link RecordAddress#NOT_KEPT}. Its width is fixed, so that a window has the same
  *     size on every replica
  * @param home the body's offset, which is not stored
  */
@@ -39,10 +39,10 @@ record StoredPiece(Piece head, int length, int checksum, long address, long home
     }
 
     boolean isLent() {
-        return address != Place.NOT_KEPT;
+        return address != RecordAddress.NOT_KEPT;
     }
 
     StoredPiece atHome() {
-        return new StoredPiece(head, length, checksum, Place.NOT_KEPT, home);
+        return new StoredPiece(head, length, checksum, RecordAddress.NOT_KEPT, home);
     }
 }

@@ -1,8 +1,8 @@
 package braid.history;
 
-import braid.history.Directory.Block;
-import braid.history.Directory.Entry;
-import braid.journal.Place;
+import braid.history.WindowDirectory.Block;
+import braid.history.WindowDirectory.Entry;
+import braid.journal.RecordAddress;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.readiness.Visits;
@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A sealed window's place in its file. Reads what {@link WindowEncoder} wrote. */
-record Window(Directory directory, long offset, long blocksOffset) {
+record Window(WindowDirectory directory, long offset, long blocksOffset) {
     long endOffset() {
         return blocksOffset + directory.blockBytes();
     }
@@ -42,7 +42,7 @@ record Window(Directory directory, long offset, long blocksOffset) {
             var neighbours = file.read(at, bytes).reader(); // One call for all the blocks that touch.
             while (from < to) {
                 Block block = blocks.get(from++);
-                Bytes stored = Frames.verified(neighbours.readRaw(block.storedBytes()), block.checksum());
+                Bytes stored = ChecksummedFrames.verified(neighbours.readRaw(block.storedBytes()), block.checksum());
                 selection.take(block, stored, at + block.storedBytes());
                 at += block.totalBytes();
             }
@@ -68,7 +68,7 @@ record Window(Directory directory, long offset, long blocksOffset) {
             if (block.codec() == null) {
                 List<StoredPiece> lent =
                         StoredPiece.decode(readBlock(file, block, at), at + block.storedBytes()).stream()
-                                .filter(piece -> piece.isLent() && Place.idOf(piece.address()) == segment)
+                                .filter(piece -> piece.isLent() && RecordAddress.idOf(piece.address()) == segment)
                                 .toList();
                 List<Bytes> bodies = Bodies.load(file, lent);
                 for (int i = 0; i < lent.size(); i++) {
@@ -102,13 +102,13 @@ record Window(Directory directory, long offset, long blocksOffset) {
             parts.addAll(Bodies.load(file, pieces));
             at += block.totalBytes();
         }
-        Directory without =
-                new Directory(directory.shard(), directory.after(), directory.through(), Loans.NONE, blocks);
-        parts.add(0, dropAddresses ? Frames.of(without.encode()) : file.read(offset, blocksOffset - offset));
+        WindowDirectory without =
+                new WindowDirectory(directory.shard(), directory.after(), directory.through(), Loans.NONE, blocks);
+        parts.add(0, dropAddresses ? ChecksummedFrames.of(without.encode()) : file.read(offset, blocksOffset - offset));
         return Bytes.join(parts);
     }
 
     private static Bytes readBlock(HistoryFile file, Block block, long at) throws IOException {
-        return Frames.verified(file.read(at, block.storedBytes()), block.checksum());
+        return ChecksummedFrames.verified(file.read(at, block.storedBytes()), block.checksum());
     }
 }

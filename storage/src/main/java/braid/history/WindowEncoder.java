@@ -1,8 +1,8 @@
 package braid.history;
 
-import braid.history.Directory.Block;
-import braid.history.Directory.Entry;
-import braid.journal.Place;
+import braid.history.WindowDirectory.Block;
+import braid.history.WindowDirectory.Entry;
+import braid.journal.RecordAddress;
 import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Run;
@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Turns a window's pieces into its stored form: a {@link Directory}, then the blocks of each table in turn. Tables never
+ * Turns a window's pieces into its stored form: a {@link WindowDirectory}, then the blocks of each table in turn. Tables never
  * share a block, so the reader of a quiet table does not pay for a busy one, and a table's bytes can be told apart.
  *
  * <p>A busy table keeps the pieces that the leader compressed, and those that the journal keeps are not written again. A
@@ -90,7 +90,7 @@ final class WindowEncoder {
             Bytes body = piece.body();
             new StoredPiece(piece.withBody(Bytes.EMPTY), body.length(), body.checksum(), logged.address, 0)
                     .writeTo(list);
-            contents.add(new Content(body, logged.address != Place.NOT_KEPT));
+            contents.add(new Content(body, logged.address != RecordAddress.NOT_KEPT));
             loans = loans.plus(logged.loans());
             bodyBytes += body.length();
         }
@@ -160,7 +160,7 @@ final class WindowEncoder {
 
     private Part finish(int shard, long through) {
         Part part = new Part(loans);
-        part.add(Frames.of(new Directory(shard, after, through, loans, blocks).encode()));
+        part.add(ChecksummedFrames.of(new WindowDirectory(shard, after, through, loans, blocks).encode()));
         for (int i = 0; i < contents.size(); i++) {
             Bytes bytes = contents.get(i).bytes;
             if (!contents.get(i).lent || bytes.length() == 0) {

@@ -6,11 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.history.History;
 import braid.history.Journaled;
 import braid.history.Manifest;
-import braid.model.Moment;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.SearchTime;
 import braid.readiness.Activity;
 import braid.readiness.LiveLogs;
 import braid.readiness.RunCollector;
@@ -107,7 +107,7 @@ public final class PartitionLogs {
      * Returns the stamp of these partitions' first retained change after a stamp whose {@linkplain Piece#highestTime time} is
      * at or after this one. It reads only windows in which the table has such a time.
      */
-    public CompletableFuture<OptionalLong> firstStampReaching(PartitionSet partitions, long after, Moment moment) {
+    public CompletableFuture<OptionalLong> firstStampReaching(PartitionSet partitions, long after, SearchTime moment) {
         long sealed = history.durable().through();
         OptionalLong inMemory = live.piecesAfter(Math.max(after, sealed)).stream()
                 .filter(piece -> piece.highestTime() >= moment.millis() && piece.reaches(partitions, moment))

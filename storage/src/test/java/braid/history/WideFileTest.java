@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.WindowEncoder.Logged;
 import braid.host.real.FileDisk;
-import braid.journal.Place;
+import braid.journal.RecordAddress;
 import braid.model.Piece;
 import braid.model.Run;
 import braid.wire.Bytes;
@@ -76,7 +76,7 @@ class WideFileTest {
                 0,
                 stamp - 1,
                 Piece.of(runs).stream()
-                        .map(piece -> new Logged(piece, Place.NOT_KEPT))
+                        .map(piece -> new Logged(piece, RecordAddress.NOT_KEPT))
                         .toList());
     }
 

@@ -3,10 +3,10 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ChangeFormat;
-import braid.model.Moment;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
+import braid.model.SearchTime;
 import braid.model.Stamps;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -77,7 +77,7 @@ class TimesTest {
 
     private OptionalLong search(PartitionSet partitions, long after, long millis) {
         return shard.world.await(
-                shard.logs.firstStampReaching(partitions, after, new Moment(millis, Stamps.ofMillis(millis))));
+                shard.logs.firstStampReaching(partitions, after, new SearchTime(millis, Stamps.ofMillis(millis))));
     }
 
     private void writeWindows(int count) {

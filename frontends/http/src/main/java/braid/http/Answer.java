@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The three forms in which changes are sent: what goes around and between their {@link Excerpts}. */
+/** The three forms in which changes are sent: what goes around and between their {@link JsonPageCache}. */
 abstract sealed class Answer {
     /** Tells an EventSource to come back a second after its answer ends. */
     static final String RETRY = "retry: 1000\n\n";
 
     final Exchange exchange;
     final Query query;
-    private final List<Text> unsent = new ArrayList<>();
+    private final List<SharedText> unsent = new ArrayList<>();
     private int unsentBytes;
     private Supplier<Dates> dates = () -> Dates.NONE;
     private long changes;
@@ -36,21 +36,21 @@ abstract sealed class Answer {
         };
     }
 
-    void add(Excerpts.Excerpt excerpt) {
+    void add(JsonPageCache.Excerpt excerpt) {
         add(excerpt.text());
         changes += excerpt.changes();
         given = excerpt.last();
     }
 
     /** Says that all up to a place has been given, and sends what a stream has gathered. */
-    abstract void progress(Place place) throws IOException;
+    abstract void progress(ReadPosition place) throws IOException;
 
     /** Sends something now and then, since proxies cut a connection that is silent for a minute. */
-    void heartbeat(Place place) throws IOException {
+    void heartbeat(ReadPosition place) throws IOException {
         progress(place);
     }
 
-    abstract void end(Place place, boolean finished) throws IOException;
+    abstract void end(ReadPosition place, boolean finished) throws IOException;
 
     abstract void fail(BraidException refusal) throws IOException;
 
@@ -72,16 +72,16 @@ abstract sealed class Answer {
         return given;
     }
 
-    final Place.View progressTo(Place place) {
+    final ReadPosition.View progressTo(ReadPosition place) {
         given = place.cursor();
-        return Place.at(place.cursor()).view(false, dates());
+        return ReadPosition.at(place.cursor()).view(false, dates());
     }
 
     final int unsentBytes() {
         return unsentBytes;
     }
 
-    final void add(Text text) {
+    final void add(SharedText text) {
         unsent.add(text);
         unsentBytes += text.plain.length;
     }
@@ -97,32 +97,32 @@ abstract sealed class Answer {
     static final class Page extends Answer {
         private Page(Exchange exchange, Query query) {
             super(exchange, query);
-            add(Text.of("{\"changes\":["));
+            add(SharedText.of("{\"changes\":["));
         }
 
         @Override
-        void add(Excerpts.Excerpt excerpt) {
+        void add(JsonPageCache.Excerpt excerpt) {
             if (changes() > 0) {
-                add(Text.of(","));
+                add(SharedText.of(","));
             }
             super.add(excerpt);
         }
 
         @Override
-        void progress(Place place) throws IOException {
+        void progress(ReadPosition place) throws IOException {
             if (exchange.isHead()) {
                 end(place, false);
             }
         }
 
         @Override
-        void end(Place place, boolean finished) throws IOException {
+        void end(ReadPosition place, boolean finished) throws IOException {
             endWith(place.view(finished, dates()));
         }
 
         /** Sends the page, with the fields of a record after its changes. */
         void endWith(Record fields) throws IOException {
-            add(Text.of("]," + Json.write(fields).substring(1) + "\n"));
+            add(SharedText.of("]," + Json.write(fields).substring(1) + "\n"));
             send(true);
         }
 
@@ -142,26 +142,26 @@ abstract sealed class Answer {
 
         /** A reader may take every line for a change, but JSON allows a space before the next one. */
         @Override
-        void heartbeat(Place place) throws IOException {
+        void heartbeat(ReadPosition place) throws IOException {
             if (changes() == changesAtHeartbeat && !query.progress() && !query.untilNow()) {
-                add(Text.of(" "));
+                add(SharedText.of(" "));
             }
             changesAtHeartbeat = changes();
             progress(place);
         }
 
         @Override
-        void progress(Place place) throws IOException {
+        void progress(ReadPosition place) throws IOException {
             if (query.progress()) {
-                add(Text.of(Json.write(progressTo(place)) + "\n"));
+                add(SharedText.of(Json.write(progressTo(place)) + "\n"));
             }
             send(false);
         }
 
         @Override
-        void end(Place place, boolean finished) throws IOException {
+        void end(ReadPosition place, boolean finished) throws IOException {
             if (query.progress() || place.handOff() != null) {
-                add(Text.of(Json.write(place.view(finished, dates())) + "\n"));
+                add(SharedText.of(Json.write(place.view(finished, dates())) + "\n"));
             }
             send(true);
         }
@@ -169,7 +169,7 @@ abstract sealed class Answer {
         @Override
         void fail(BraidException refusal) throws IOException {
             if (exchange.isStreaming() || changes() > 0) {
-                add(Text.of(Refusals.json(refusal) + "\n"));
+                add(SharedText.of(HttpErrors.json(refusal) + "\n"));
                 send(false);
             }
             exchange.fail(refusal);
@@ -180,18 +180,18 @@ abstract sealed class Answer {
     private static final class Events extends Answer {
         Events(Exchange exchange, Query query) {
             super(exchange, query);
-            add(Text.of(RETRY));
+            add(SharedText.of(RETRY));
         }
 
         /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
-        void progress(Place place) throws IOException {
+        void progress(ReadPosition place) throws IOException {
             addEvent("progress", progressTo(place));
             send(false);
         }
 
         @Override
-        void end(Place place, boolean finished) throws IOException {
+        void end(ReadPosition place, boolean finished) throws IOException {
             addEvent(place.handOff() == null ? "end" : "hand_off", place.view(finished, dates()));
             send(true);
         }
@@ -199,15 +199,15 @@ abstract sealed class Answer {
         @Override
         void fail(BraidException refusal) throws IOException {
             if (exchange.isStreaming() || changes() > 0) {
-                add(Text.of(Refusals.event(refusal)));
+                add(SharedText.of(HttpErrors.event(refusal)));
                 send(true);
             } else {
                 exchange.fail(refusal);
             }
         }
 
-        private void addEvent(String name, Place.View place) {
-            add(Text.of("id: " + place.cursor() + "\nevent: " + name + "\ndata: " + Json.write(place) + "\n\n"));
+        private void addEvent(String name, ReadPosition.View place) {
+            add(SharedText.of("id: " + place.cursor() + "\nevent: " + name + "\ndata: " + Json.write(place) + "\n\n"));
         }
     }
 }

@@ -9,7 +9,7 @@ import braid.json.Json;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.server.Attendance;
+import braid.server.ClientPresence;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -67,9 +67,9 @@ final class Exchange {
     private final List<Runnable> endListeners = new ArrayList<>();
     private final CompletableFuture<BraidException> clientMayHaveLeft = new CompletableFuture<>();
     private Bytes body;
-    private Target target = Target.NONE;
+    private RequestTarget target = RequestTarget.NONE;
     private String name = "";
-    private Bearers.@Nullable Bearer bearer;
+    private Authenticator.@Nullable Bearer bearer;
     private Step onWritable = () -> {};
     private Next<BraidException> onRefusal = this::fail;
     private CompletableFuture<?> outcome = CompletableFuture.completedFuture(null);
@@ -102,7 +102,7 @@ final class Exchange {
     CompletableFuture<Void> awaited() {
         return CompletableFuture.completedFuture(this)
                 .thenComposeAsync(
-                        asked -> Attendance.confirm(site.context, () -> !hasEnded() && !clientMayHaveLeft.isDone()),
+                        asked -> ClientPresence.confirm(site.context, () -> !hasEnded() && !clientMayHaveLeft.isDone()),
                         site.loop);
     }
 
@@ -121,9 +121,9 @@ final class Exchange {
     }
 
     /** Returns whom the request acts as. A request without a token gets this far, for what needs none. */
-    Bearers.Bearer bearer() {
+    Authenticator.Bearer bearer() {
         if (bearer == null) {
-            throw Bearers.noToken();
+            throw Authenticator.noToken();
         }
         return bearer;
     }
@@ -243,15 +243,15 @@ final class Exchange {
         if (streaming) {
             breakOff();
         } else {
-            Refusals.addHints(headers, refusal);
-            Refusals.Reply reply = Refusals.replyTo(request, status, refusal);
+            HttpErrors.addHints(headers, refusal);
+            HttpErrors.Reply reply = HttpErrors.replyTo(request, status, refusal);
             reply(reply.status(), reply.type(), reply.content());
         }
     }
 
     void fail(Throwable failure) {
         if (Futures.cause(failure) instanceof BraidException refusal) {
-            refuse(Refusals.statusOf(refusal.code()), refusal);
+            refuse(HttpErrors.statusOf(refusal.code()), refusal);
         } else {
             LOG.error("Cannot answer {} {}", request.method(), path(), failure);
             fail(new BraidException(ErrorCode.INTERNAL, "This is a bug in Braid. The node's log has more."));
@@ -259,7 +259,7 @@ final class Exchange {
     }
 
     /** Sends the next part of a good answer, compressed if the client takes that. The first part fixes the type. */
-    void send(String type, List<Text> texts, boolean last) throws IOException {
+    void send(String type, List<SharedText> texts, boolean last) throws IOException {
         if (ended || (streaming && texts.isEmpty() && !last)) {
             return;
         }
@@ -321,15 +321,15 @@ final class Exchange {
     }
 
     void parseAddress() {
-        target = Target.parse(request.uri());
+        target = RequestTarget.parse(request.uri());
     }
 
-    void actAs(Bearers.Bearer accepted) {
+    void actAs(Authenticator.Bearer accepted) {
         bearer = accepted;
     }
 
     void bind(String named, List<String> allowed) {
-        name = Target.decode(named);
+        name = RequestTarget.decode(named);
         target.query().forEach((parameter, values) -> {
             if (!allowed.contains(parameter)) {
                 throw invalid("There is no parameter '" + parameter + "'. This path takes "

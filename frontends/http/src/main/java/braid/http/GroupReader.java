@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a group adds to the read of a consumer that is not one of its workers. Make it before asking for the checkpoint. */
-final class GroupReader implements Readout.Group {
+final class GroupReader implements ResponsePump.Group {
     private final Site site;
     private final Groups groups;
     private final String group;

@@ -32,10 +32,10 @@ final class Gzip {
     }
 
     /** Returns the next bytes of the answer. A reader can expand all of them at once. */
-    List<byte[]> encode(List<Text> texts, boolean last) throws IOException {
+    List<byte[]> encode(List<SharedText> texts, boolean last) throws IOException {
         List<byte[]> parts = new ArrayList<>(begun ? List.of() : List.of(HEADER));
         begun = true;
-        for (Text text : texts) {
+        for (SharedText text : texts) {
             checksum.update(text.plain);
             length += text.plain.length; // The format keeps it modulo 2^32.
             parts.add(text.deflated(deflater));

@@ -1,9 +1,9 @@
 package braid.http;
 
 import braid.host.Loop;
+import braid.host.real.ConnectionLimit;
 import braid.host.real.InputBuffer;
 import braid.host.real.MemoryBudget;
-import braid.host.real.Places;
 import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -90,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         closeAfter(IDLE_MICROS);
         try {
             if (!site.context.isSecured()) {
-                Places.seat(channel, "HTTP connections");
+                ConnectionLimit.seat(channel, "HTTP connections");
             }
         } catch (BraidException full) {
             unwelcome = full;
@@ -260,9 +260,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void refuseAndClose(BraidException refusal) {
         if (head == null) {
-            closeWith(Refusals.closing(refusal));
+            closeWith(HttpErrors.closing(refusal));
         } else {
-            FullHttpResponse response = Refusals.closing(head, refusal);
+            FullHttpResponse response = HttpErrors.closing(head, refusal);
             site.origins.share(head, response);
             closeWith(response);
         }

@@ -40,7 +40,7 @@ public final class HttpFrontend implements Frontend {
     public void rehearse() {
         EmbeddedChannel channel = new EmbeddedChannel(new HttpServerCodec());
         channel.writeInbound(Unpooled.copiedBuffer("POST /?a=b HTTP/1.1\r\nContent-Length: 0\r\n\r\n", UTF_8));
-        channel.writeOutbound(Refusals.closing(Exchange.invalid("")));
+        channel.writeOutbound(HttpErrors.closing(Exchange.invalid("")));
         channel.finishAndReleaseAll();
         try {
             ChangeLines.readAll(Bytes.utf8("{\"key\": \"a\", \"value\": \"b\"}"), null, 1);
@@ -53,7 +53,7 @@ public final class HttpFrontend implements Frontend {
 
     @Override
     public String needsTls() {
-        return Bearers.NEEDS_TLS;
+        return Authenticator.NEEDS_TLS;
     }
 
     @Override

@@ -34,7 +34,12 @@ final class KeptReaders {
     record Key(BraidClient client, String group, String feed, long member) {}
 
     private record Kept(
-            Reader reader, List<Place> places, Synced synced, MemoryBudget.Share held, long until, Loop.Timer timer) {}
+            Reader reader,
+            List<ReadPosition> places,
+            Synced synced,
+            MemoryBudget.Share held,
+            long until,
+            Loop.Timer timer) {}
 
     private final Loop loop;
     private final Function<Runnable, MemoryBudget.Share> shares;
@@ -47,7 +52,7 @@ final class KeptReaders {
     }
 
     /** Takes over a reader that has given nothing beyond these places. */
-    void keep(Key key, Reader reader, Collection<Place> places, Synced synced) {
+    void keep(Key key, Reader reader, Collection<ReadPosition> places, Synced synced) {
         close(key);
         reader.onReady(() -> {});
         streams += places.size();
@@ -105,7 +110,7 @@ final class KeptReaders {
                 && kept.synced.grants().stream()
                         .allMatch(grant -> epochs.getOrDefault(grant.stream(), -1L) == grant.epoch())
                 && kept.places.stream()
-                        .map(Place::cursor)
+                        .map(ReadPosition::cursor)
                         .allMatch(at -> at.position().equals(wanted.get(at.stream())));
     }
 

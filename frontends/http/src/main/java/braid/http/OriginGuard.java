@@ -87,7 +87,7 @@ final class OriginGuard {
         return request.headers().get(USER_AGENT, "").startsWith("Mozilla/")
                 && request.headers().contains(ACCEPT_LANGUAGE)
                 && !page.startsWith("http://" + host + "/")
-                && Target.parse(request.uri()).query().containsKey("group");
+                && RequestTarget.parse(request.uri()).query().containsKey("group");
     }
 
     private static boolean isLinkToPage(HttpRequest request) {

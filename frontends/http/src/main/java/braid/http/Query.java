@@ -73,7 +73,7 @@ record Query(
     /** Says whether a request reads events. It may be asked before the request has been checked. */
     static boolean isForEvents(HttpRequest request) {
         try {
-            Target target = Target.parse(request.uri());
+            RequestTarget target = RequestTarget.parse(request.uri());
             List<String> named = target.query().get("format");
             Format format = named != null
                     ? Format.named(named.get(0))

@@ -33,7 +33,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reading a feed or a table: alone, from a group's checkpoint, or as one of its {@link Worker}s. */
+/** Reading a feed or a table: alone, from a group's checkpoint, or as one of its {@link WorkerRequest}s. */
 final class ReadRoutes {
     private static final Duration DEFAULT_SESSION = Duration.ofSeconds(30);
 
@@ -64,7 +64,7 @@ final class ReadRoutes {
     private void read(Exchange exchange) {
         Query query = Query.of(exchange);
         if (query.worker().isPresent()) {
-            new Worker(
+            new WorkerRequest(
                             site,
                             exchange,
                             query.group().orElseThrow(),
@@ -75,7 +75,7 @@ final class ReadRoutes {
         } else {
             exchange.when(
                     exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)),
-                    reader -> new Readout(site, exchange, query, reader, null).start());
+                    reader -> new ResponsePump(site, exchange, query, reader, null).start());
         }
     }
 
@@ -120,7 +120,7 @@ final class ReadRoutes {
                 .thenApply(saved ->
                         given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(opened, reader -> new Readout(site, exchange, query, reader, gate).start());
+        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
     }
 
     private void join(Exchange exchange) {
@@ -130,7 +130,8 @@ final class ReadRoutes {
                 .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
         Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
         Optional<String> name = body.optionalText("name");
-        long minEpoch = body.optionalText("min_epoch").map(Worker::parseEpoch).orElse(0L);
+        long minEpoch =
+                body.optionalText("min_epoch").map(WorkerRequest::parseEpoch).orElse(0L);
         if (session.toMillis() < MIN_SESSION_MILLIS || session.toMillis() > MAX_SESSION_MILLIS) {
             throw Exchange.invalid("A session lasts from 2s to 1h.");
         }
@@ -138,7 +139,7 @@ final class ReadRoutes {
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
             long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
             Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> Worker.join(exchange, member, described, name, (int) session.toMillis(), minEpoch);
+                    () -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch);
             return join.get()
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))
@@ -187,7 +188,8 @@ final class ReadRoutes {
         Optional<String> worker = body.optionalText("worker");
         if (worker.isPresent()) {
             body.allow("worker", "streams");
-            exchange.reply(OK, new Worker(site, exchange, exchange.name(), WorkerId.parse(worker.get())).commit(body));
+            exchange.reply(
+                    OK, new WorkerRequest(site, exchange, exchange.name(), WorkerId.parse(worker.get())).commit(body));
             return;
         }
         Cursor cursor = Cursor.parse(body.allow("feed", "cursor").text("cursor"));
@@ -203,7 +205,7 @@ final class ReadRoutes {
     private void leave(Exchange exchange) {
         WorkerId id = exchange.parameter("worker", WorkerId::parse)
                 .orElseThrow(() -> Exchange.invalid("Give the worker that leaves, as ?worker=ID."));
-        exchange.reply(OK, new Worker(site, exchange, exchange.name(), id).leave());
+        exchange.reply(OK, new WorkerRequest(site, exchange, exchange.name(), id).leave());
     }
 
     private static void list(Exchange exchange) {

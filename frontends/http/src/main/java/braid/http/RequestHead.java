@@ -68,11 +68,11 @@ final class RequestHead {
                     HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
                     "A request may have " + HEADER_FIELDS + " header fields, with " + HEADER_BYTES);
         }
-        return Refusals.closing(Exchange.invalid("Not a valid HTTP request. This is Braid's HTTP port."));
+        return HttpErrors.closing(Exchange.invalid("Not a valid HTTP request. This is Braid's HTTP port."));
     }
 
     private static FullHttpResponse tooLarge(HttpResponseStatus status, String limit) {
-        return Refusals.closing(new BraidException(ErrorCode.TOO_LARGE, limit + " bytes."))
+        return HttpErrors.closing(new BraidException(ErrorCode.TOO_LARGE, limit + " bytes."))
                 .setStatus(status);
     }
 

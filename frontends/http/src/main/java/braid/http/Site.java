@@ -13,12 +13,12 @@ final class Site {
 
     final FrontendContext context;
     final Loop loop;
-    final Bearers bearers;
+    final Authenticator bearers;
     final Routes routes = new Routes();
-    final Reception reception;
+    final RequestDispatcher reception;
     final OriginGuard origins;
     final MemoryBudget budget;
-    final Excerpts excerpts;
+    final JsonPageCache excerpts;
     final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
 
     /** How many streams this loop's workers are reading. */
@@ -37,9 +37,9 @@ final class Site {
         this.backlogs = new Backlogs(loop);
         this.keptReaders = new KeptReaders(loop, context::newShare);
         this.origins = new OriginGuard(context);
-        this.excerpts = new Excerpts(context);
-        this.reception = new Reception(this);
-        this.bearers = new Bearers(context);
+        this.excerpts = new JsonPageCache(context);
+        this.reception = new RequestDispatcher(this);
+        this.bearers = new Authenticator(context);
         routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
         new WriteRoutes(this).addTo(routes);
         new ReadRoutes(this).addTo(routes);

@@ -16,10 +16,10 @@ import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.server.BatchSender;
-import braid.server.Errand;
 import braid.server.Parts.Numbers;
 import braid.server.PlainSessions;
 import braid.server.Values;
+import braid.server.WriteScope;
 import braid.wire.Bytes;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -97,7 +97,7 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
-        Errand errand = startErrand(exchange, writer.isPresent());
+        WriteScope errand = startErrand(exchange, writer.isPresent());
         CompletableFuture<List<Saved>> saved = writer.isPresent()
                 ? writeOnce(exchange, errand, writer.get(), number.orElseThrow() + 1, changes)
                 : writePlainly(exchange, errand, changes);
@@ -119,8 +119,8 @@ final class WriteRoutes {
     }
 
     /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
-    private Errand startErrand(Exchange exchange, boolean numbered) {
-        Errand errand = new Errand(site.context);
+    private WriteScope startErrand(Exchange exchange, boolean numbered) {
+        WriteScope errand = new WriteScope(site.context);
         exchange.onClientMayHaveLeft(errand::withdraw);
         exchange.onRefusal(refusal -> {
             BraidException why = errand.withdraw(refusal);
@@ -130,7 +130,8 @@ final class WriteRoutes {
         return errand;
     }
 
-    private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, Errand errand, List<ChangeInput> changes) {
+    private CompletableFuture<List<Saved>> writePlainly(
+            Exchange exchange, WriteScope errand, List<ChangeInput> changes) {
         PlainSessions sessions = wayOf(exchange).plain();
         exchange.after(PATIENCE_MICROS, () -> {
             throw new BraidException(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.");
@@ -149,7 +150,7 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writeOnce(
-            Exchange exchange, Errand errand, WriterId writer, int number, List<ChangeInput> changes) {
+            Exchange exchange, WriteScope errand, WriterId writer, int number, List<ChangeInput> changes) {
         BatchSender sender = wayOf(exchange).sender();
         long first = (long) number * BodyWrite.PARTS;
         return AdminRoutes.describeTable(exchange)
@@ -176,7 +177,7 @@ final class WriteRoutes {
                         site.loop);
     }
 
-    private static Bearers.Way wayOf(Exchange exchange) {
+    private static Authenticator.Way wayOf(Exchange exchange) {
         return exchange.body().length() > MemoryBudget.SMALL_BYTES
                 ? exchange.bearer().bulk()
                 : exchange.bearer().small();

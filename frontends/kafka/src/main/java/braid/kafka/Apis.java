@@ -91,7 +91,7 @@ final class Apis {
             int highest,
             int firstFlexible,
             Function<Call<Q>, CompletableFuture<R>> handler) {
-        CompletableFuture<R> answer(Broker broker, Connection connection, Head head, Readable body) {
+        CompletableFuture<R> answer(Broker broker, KafkaConnection connection, Head head, Readable body) {
             Q parsed = request.get();
             connection.login.admit(parsed);
             parsed.read(body, head.version());
@@ -110,13 +110,18 @@ final class Apis {
         add(MetadataRequestData::new, MetadataResponseData::new, 0, 9, Topics::metadata);
         add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 6, Seeks::listOffsets);
         add(FetchRequestData::new, FetchResponseData::new, 4, 12, Fetch::start);
-        add(ProduceRequestData::new, ProduceResponseData::new, 0, 9, Production::start);
-        add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 4, Production::newProducer);
-        add(FindCoordinatorRequestData::new, FindCoordinatorResponseData::new, 0, 3, Membership::findCoordinator);
-        add(JoinGroupRequestData::new, JoinGroupResponseData::new, 0, 7, Membership::join);
-        add(SyncGroupRequestData::new, SyncGroupResponseData::new, 0, 5, Membership::sync);
-        add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, Membership::heartbeat);
-        add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, Membership::leave);
+        add(ProduceRequestData::new, ProduceResponseData::new, 0, 9, Produce::start);
+        add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 4, Produce::newProducer);
+        add(
+                FindCoordinatorRequestData::new,
+                FindCoordinatorResponseData::new,
+                0,
+                3,
+                MembershipRequests::findCoordinator);
+        add(JoinGroupRequestData::new, JoinGroupResponseData::new, 0, 7, MembershipRequests::join);
+        add(SyncGroupRequestData::new, SyncGroupResponseData::new, 0, 5, MembershipRequests::sync);
+        add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, MembershipRequests::heartbeat);
+        add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, MembershipRequests::leave);
         add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, 2, 8, Commits::commit);
         add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, Commits::fetch);
         add(OffsetDeleteRequestData::new, OffsetDeleteResponseData::new, 0, 0, Commits::delete);
@@ -155,7 +160,8 @@ final class Apis {
         return Head.read(frame, known, known && version >= api.firstFlexible);
     }
 
-    CompletableFuture<? extends ApiMessage> answer(Broker broker, Connection connection, Head head, Readable body) {
+    CompletableFuture<? extends ApiMessage> answer(
+            Broker broker, KafkaConnection connection, Head head, Readable body) {
         return head.isKnown()
                 ? requireNonNull(byKey.get(head.key())).answer(broker, connection, head, body)
                 : completedFuture(versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));

@@ -1,8 +1,8 @@
 package braid.kafka;
 
 import braid.host.Loop;
+import braid.host.real.ConnectionLimit;
 import braid.host.real.MemoryBudget;
-import braid.host.real.Places;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.server.Callers;
@@ -24,22 +24,22 @@ final class Broker {
     final Apis apis;
     final Decoder decoder = new Decoder();
     final KeyOrder keyOrder = new KeyOrder();
-    final Complaints complaints;
-    final Directory directory;
-    final Cache cache;
-    final Coordinator coordinator;
+    final RefusalLog complaints;
+    final CoordinatorLocator directory;
+    final BatchCache cache;
+    final KafkaCoordinator coordinator;
     final LossNotices lossNotices;
 
     final MemoryBudget budget;
     final Lookups lookups;
-    final Inflow inflow;
+    final ReadThrottle inflow;
     final ByteBufAllocator allocator;
     final Callers<Caller> callers;
 
     /** Reads on behalf of all callers, each of which has claimed its partitions itself. */
     final Caller own;
 
-    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final Set<KafkaConnection> connections = new LinkedHashSet<>();
 
     Broker(FrontendContext context, ByteBufAllocator allocator) {
         this.context = context;
@@ -50,13 +50,13 @@ final class Broker {
         this.own = new Caller(context, context.ownToken(), "");
         this.callers = new Callers<>(context, (token, owner) -> new Caller(context, token, owner));
         this.lookups = new Lookups(budget);
-        this.inflow = new Inflow(budget);
+        this.inflow = new ReadThrottle(budget);
         this.startedAt = loop.nowMicros();
-        this.complaints = new Complaints(loop);
-        this.directory = new Directory(loop, own.client, context.nodeId());
-        this.cache = new Cache(this);
+        this.complaints = new RefusalLog(loop);
+        this.directory = new CoordinatorLocator(loop, own.client, context.nodeId());
+        this.cache = new BatchCache(this);
         this.lossNotices = new LossNotices(loop);
-        this.coordinator = new Coordinator(loop, directory);
+        this.coordinator = new KafkaCoordinator(loop, directory);
         loop.every(SWEEP_MICROS, this::sweep);
         context.onTroubleChange(() -> {
             List.copyOf(connections).forEach(this::sendAwayIfInTrouble);
@@ -77,21 +77,21 @@ final class Broker {
      */
     void accept(Channel channel, String host) {
         if (context.isSecured()) {
-            loop.execute(() -> admit(new Connection(this, channel, host, new Login(null))));
+            loop.execute(() -> admit(new KafkaConnection(this, channel, host, new Login(null))));
         } else {
-            Connection connection = new Connection(this, channel, host, new Login(own));
+            KafkaConnection connection = new KafkaConnection(this, channel, host, new Login(own));
             loop.execute(() -> admit(connection));
         }
     }
 
-    private void admit(Connection connection) {
+    private void admit(KafkaConnection connection) {
         connection.begin();
         if (connection.isOpen()) {
             connections.add(connection);
         }
         try {
             if (!context.isSecured()) {
-                Places.seat(connection.channel, "Kafka connections");
+                ConnectionLimit.seat(connection.channel, "Kafka connections");
             }
         } catch (BraidException full) {
             connection.drop(full.getMessage());
@@ -99,7 +99,7 @@ final class Broker {
         sendAwayIfInTrouble(connection);
     }
 
-    void forget(Connection connection) {
+    void forget(KafkaConnection connection) {
         connections.remove(connection);
     }
 
@@ -120,7 +120,7 @@ final class Broker {
     }
 
     /** A node that is cut off must not look idle. A closed connection makes a client ask another node. */
-    private void sendAwayIfInTrouble(Connection connection) {
+    private void sendAwayIfInTrouble(KafkaConnection connection) {
         context.trouble().ifPresent(why -> connection.drop(why.getMessage()));
     }
 }

@@ -3,7 +3,7 @@ package braid.kafka;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
-import braid.server.Attendance;
+import braid.server.ClientPresence;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 
 /** One request, and where it came from. */
-record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
+record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q request) {
     /** Twice the partitions of the largest topic. */
     private static final int MAX_PARTITIONS = 2 * Limits.STREAMS;
 
@@ -46,17 +46,18 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */
     <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
-        return Refusals.orElse(broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {
-            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
-                complain("cannot use group '" + name + "': " + why.getMessage());
-            }
-            return refuse.apply(Refusals.ofGroup(why));
-        });
+        return KafkaErrors.orElse(
+                broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {
+                    if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
+                        complain("cannot use group '" + name + "': " + why.getMessage());
+                    }
+                    return refuse.apply(KafkaErrors.ofGroup(why));
+                });
     }
 
     /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */
     CompletableFuture<Void> awaited() {
-        return Attendance.confirm(broker.context, connection::isOpen);
+        return ClientPresence.confirm(broker.context, connection::isOpen);
     }
 
     /** Does as {@link #withGroup}, for a change of offsets. */

@@ -43,7 +43,7 @@ final class Caller implements Callers.Caller {
     final BraidClient client;
     final Outbox outbox;
     final PlainSessions sessions;
-    final Rooms rooms;
+    final ShardSpace rooms;
     final Outages outages;
     final String owner;
 
@@ -70,7 +70,7 @@ final class Caller implements Callers.Caller {
         this.sender = new BatchSender(context, token);
         this.sessions = new PlainSessions(loop, sender);
         this.outbox = new Outbox(context, client);
-        this.rooms = new Rooms(loop, client);
+        this.rooms = new ShardSpace(loop, client);
         this.outages = new Outages(loop, this);
     }
 

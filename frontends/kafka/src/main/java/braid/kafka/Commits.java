@@ -15,8 +15,8 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.KafkaChecks.DrawLine;
-import braid.protocol.KafkaChecks.Line;
 import braid.protocol.KafkaChecks.PeekHistory;
+import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -82,7 +82,7 @@ final class Commits {
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
         call.requireFew(
                 Objects.requireNonNullElse(call.request().topics(), List.of()), topic -> topic.partitionIndexes());
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 call.caller()
                         .client
                         .call(new ReadKafkaGroup(call.request().groupId()))
@@ -90,9 +90,9 @@ final class Commits {
                 why -> why.isRetryable() && call.version() >= 7 && !call.isFromJava()
                         // librdkafka asks again on no other error, and would leave its partitions unread.
                         ? refuse(call.request(), Errors.UNSTABLE_OFFSET_COMMIT)
-                                .setErrorCode(
-                                        (call.request().topics() == null ? Refusals.ofGroup(why) : Errors.NONE).code())
-                        : refuse(call.request(), Refusals.ofGroup(why)));
+                                .setErrorCode((call.request().topics() == null ? KafkaErrors.ofGroup(why) : Errors.NONE)
+                                        .code())
+                        : refuse(call.request(), KafkaErrors.ofGroup(why)));
     }
 
     static CompletableFuture<OffsetDeleteResponseData> delete(Call<OffsetDeleteRequestData> call) {
@@ -133,7 +133,7 @@ final class Commits {
             return completedFuture(Optional.empty());
         }
         TopicPartition name = new TopicPartition(topic, asked.partitionIndex());
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 call.caller()
                         .topic(topic, name.partition())
                         .thenCompose(feed -> check(call, feed, name, asked.committedOffset(), metadata))
@@ -181,10 +181,10 @@ final class Commits {
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
     private static Errors refuse(Call<?> call, TopicPartition name, BraidException why) {
         if (why.code() == ErrorCode.CURSOR_EXPIRED) {
-            return Refusals.ofReading(why);
+            return KafkaErrors.ofReading(why);
         }
         if (why.code() != ErrorCode.CURSOR_FOREIGN) {
-            return why.isRetryable() ? Refusals.ofGroup(why) : Refusals.ofTopic(why);
+            return why.isRetryable() ? KafkaErrors.ofGroup(why) : KafkaErrors.ofTopic(why);
         }
         call.complain("cannot commit " + name + ": " + why.getMessage());
         return Errors.OFFSET_OUT_OF_RANGE;
@@ -223,23 +223,24 @@ final class Commits {
         if (offset.uncheckedAt() != UNDATED) {
             return completedFuture(offset);
         }
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 caller.topic(offset.feed())
-                        .thenCompose(feed -> caller.client.call(new PeekHistory(feed.id(), offset.stream(), Line.NONE)))
+                        .thenCompose(feed ->
+                                caller.client.call(new PeekHistory(feed.id(), offset.stream(), StampBarrier.NONE)))
                         .thenApply(history -> offset.offset() <= history.endOffset()
                                 ? offset.withUncheckedAt(KafkaOffset.CHECKED)
                                 : offset),
                 silence -> offset);
     }
 
-    private static List<KafkaOffset> dated(List<KafkaOffset> offsets, Line line) {
+    private static List<KafkaOffset> dated(List<KafkaOffset> offsets, StampBarrier line) {
         return offsets.stream()
                 .map(offset -> offset.uncheckedAt() == UNDATED ? offset.withUncheckedAt(line.millis()) : offset)
                 .toList();
     }
 
     private static CompletableFuture<Errors> store(
-            Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets, @Nullable Line line) {
+            Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets, @Nullable StampBarrier line) {
         OffsetCommitRequestData request = call.request();
         return call.changingGroup(
                 request.groupId(),
@@ -361,7 +362,7 @@ final class Commits {
     private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
             Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start) {
         int partition = start.partitionIndex();
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 call.caller()
                         .topic(topic)
                         .thenCompose(
@@ -372,7 +373,7 @@ final class Commits {
                         throw why;
                     }
                     return SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)
-                            ? start.setErrorCode(Refusals.ofReading(why).code())
+                            ? start.setErrorCode(KafkaErrors.ofReading(why).code())
                             : start;
                 });
     }
@@ -430,7 +431,7 @@ final class Commits {
                                                 .toList());
                             });
                 });
-        return Refusals.orElse(offsets, why -> {
+        return KafkaErrors.orElse(offsets, why -> {
                     if (why.isRetryable() || why.code() == ErrorCode.FORBIDDEN) {
                         throw why;
                     }

@@ -41,7 +41,7 @@ record DroppedTopics(Bytes bits) {
 
     private static CompletableFuture<Boolean> addDropped(List<String> topics, BraidClient client, Set<String> into) {
         return Futures.all(topics.stream()
-                        .map(topic -> Refusals.orElse(
+                        .map(topic -> KafkaErrors.orElse(
                                 client.call(new Describe(topic)).thenApply(found -> false),
                                 why -> why.code() == ErrorCode.NOT_FOUND && into.add(topic)))
                         .toList())

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One fetch, which waits until its partitions together have enough or its time is up. A partition that is not ready
  * gives nothing, and no error. Sessions are declined, so that each request names all that it wants.
  *
- * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link Place}), and for
+ * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link FetchPosition}), and for
  * the records of partitions that are only being opened. Those would otherwise lose to the same neighbour every time.
  */
 final class Fetch {
@@ -47,7 +47,7 @@ final class Fetch {
         Partition partition;
 
         @Nullable
-        Place place;
+        FetchPosition place;
 
         @Nullable
         BraidException refusal;
@@ -225,8 +225,8 @@ final class Fetch {
         for (Item item : items) {
             int room = (int) Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
             item.chunks = new Chunks(room, bytes == 0);
-            long start = Place.UNKNOWN;
-            long end = Place.UNKNOWN;
+            long start = FetchPosition.UNKNOWN;
+            long end = FetchPosition.UNKNOWN;
             if (item.partition != null && item.place != null && item.refusal == null) {
                 try {
                     item.partition.read(item.position, item.chunks, encodes);
@@ -266,7 +266,7 @@ final class Fetch {
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
-                item.answer.setErrorCode(Refusals.ofReading(item.refusal).code());
+                item.answer.setErrorCode(KafkaErrors.ofReading(item.refusal).code());
             }
         }
         if (call.isFromLibrdkafka()) {
@@ -279,8 +279,8 @@ final class Fetch {
     private void leaveOutUnknownEnds() {
         for (FetchableTopicResponse topic : reply.responses()) {
             topic.partitions()
-                    .removeIf(answer ->
-                            answer.errorCode() == Errors.NONE.code() && answer.highWatermark() == Place.UNKNOWN);
+                    .removeIf(answer -> answer.errorCode() == Errors.NONE.code()
+                            && answer.highWatermark() == FetchPosition.UNKNOWN);
         }
     }
 }

@@ -21,10 +21,10 @@ record Generation(
         List<Seat> seats,
         List<Beginning> beginnings,
         Bytes droppedBits) {
-    /** The numbers are those of a {@link Moment}. Earlier releases stored 0 for them. */
+    /** The numbers are those of a {@link JoinPoint}. Earlier releases stored 0 for them. */
     record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long lastJoinMillis, long silentShards) {
         static Seat of(Member member) {
-            Moment joined = member.joined;
+            JoinPoint joined = member.joined;
             return new Seat(
                     member.profile, member.assignment, joined.millis(), joined.lastJoinMillis(), joined.silentShards());
         }
@@ -39,7 +39,7 @@ record Generation(
             long silentShards,
             long lostFrom,
             List<Reached> reached) {
-        static Beginning of(String topic, Moment moment, int generation) {
+        static Beginning of(String topic, JoinPoint moment, int generation) {
             return new Beginning(
                     topic,
                     moment.millis(),
@@ -65,8 +65,8 @@ record Generation(
             return lostFrom == 0 ? GroupTicket.NOTHING_LOST : lostFrom - 1;
         }
 
-        Moment moment() {
-            return new Moment(millis, lastJoinMillis, silentShards, reached);
+        JoinPoint moment() {
+            return new JoinPoint(millis, lastJoinMillis, silentShards, reached);
         }
     }
 

@@ -10,7 +10,7 @@ import braid.kafka.Member.Profile;
 import braid.link.Futures;
 import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaPartition;
-import braid.protocol.KafkaChecks.Line;
+import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -86,7 +86,9 @@ final class Group {
         for (Seat seat : last.seats()) {
             long joinedAt = seat.joinedAtMillis() > 0 ? seat.joinedAtMillis() : loop.wallMicros() / 1000;
             Member member = new Member(
-                    seat.profile(), new Moment(joinedAt, seat.lastJoinMillis(), seat.silentShards(), List.of()), loop);
+                    seat.profile(),
+                    new JoinPoint(joinedAt, seat.lastJoinMillis(), seat.silentShards(), List.of()),
+                    loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
@@ -167,16 +169,16 @@ final class Group {
     }
 
     /** Notes topics in which a consumer that is no member has committed. */
-    void begin(Collection<String> topics, Line line) {
-        topics.forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, Moment.of(line), generation)));
+    void begin(Collection<String> topics, StampBarrier line) {
+        topics.forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
         saveThen(() -> {});
     }
 
     /** Notes that the group may have lost offsets, in the topics that it has and in those of a consumer that is turned away. */
-    void doubt(Profile profile, String type, Line line, long lostAfter) {
+    void doubt(Profile profile, String type, StampBarrier line, long lostAfter) {
         profile.protocols().stream()
                 .flatMap(each -> ConsumerMetadata.topicsOf(type, each.metadata()).stream())
-                .forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, Moment.of(line), generation)));
+                .forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
         beginnings.replaceAll((topic, beginning) -> beginning.withLossAfter(lostAfter));
         saveThen(() -> {});
     }
@@ -189,7 +191,7 @@ final class Group {
     }
 
     /** Takes in a consumer. Unless it is new, its id must be a member's. */
-    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, Line line, boolean isNew) {
+    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, StampBarrier line, boolean isNew) {
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
@@ -206,7 +208,9 @@ final class Group {
         boolean restarted = member != null && !member.id().equals(profile.id());
         boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
         Member joiner = new Member(
-                profile, isNew ? Moment.of(line) : requireNonNull(member).joined.joinedAgainAt(line), loop);
+                profile,
+                isNew ? JoinPoint.of(line) : requireNonNull(member).joined.joinedAgainAt(line),
+                loop);
         if (member != null) {
             joiner.assignment = member.assignment;
             members.remove(member.id());

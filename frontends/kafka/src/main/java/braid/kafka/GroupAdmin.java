@@ -30,7 +30,7 @@ final class GroupAdmin {
 
     /** A client asks every broker, so each lists the groups that it coordinates. */
     static CompletableFuture<ListGroupsResponseData> list(Call<ListGroupsRequestData> call) {
-        Directory directory = call.broker().directory;
+        CoordinatorLocator directory = call.broker().directory;
         List<String> states = call.request().statesFilter();
         CompletableFuture<ListGroupsResponseData> listed = directory
                 .refresh()
@@ -44,11 +44,12 @@ final class GroupAdmin {
                                 .filter(group -> states.isEmpty()
                                         || states.stream().anyMatch(group.groupState()::equalsIgnoreCase))
                                 .toList()));
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 listed,
                 why -> new ListGroupsResponseData()
-                        .setErrorCode((why.isRetryable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Refusals.ofGroup(why))
-                                .code()));
+                        .setErrorCode(
+                                (why.isRetryable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : KafkaErrors.ofGroup(why))
+                                        .code()));
     }
 
     static CompletableFuture<DescribeGroupsResponseData> describe(Call<DescribeGroupsRequestData> call) {
@@ -85,13 +86,13 @@ final class GroupAdmin {
         if (stored.group.phase() != Group.Phase.EMPTY) {
             return completedFuture(Errors.NON_EMPTY_GROUP);
         }
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 call.caller().client.groups().onlyIf(call::awaited).drop(name).thenApply(dropped -> Errors.NONE),
-                why -> why.code() == ErrorCode.CONFLICT ? Errors.NON_EMPTY_GROUP : Refusals.ofGroup(why));
+                why -> why.code() == ErrorCode.CONFLICT ? Errors.NON_EMPTY_GROUP : KafkaErrors.ofGroup(why));
     }
 
     /** Only the coordinator's memory knows of a rebalance. A group that is not in use is kept for consumers' offsets. */
-    private static ListedGroup listed(Coordinator coordinator, GroupSummary stored) {
+    private static ListedGroup listed(KafkaCoordinator coordinator, GroupSummary stored) {
         Optional<Group> live = coordinator.inUse(stored.owner(), stored.name());
         Group.Phase storedPhase = stored.workers().isEmpty() ? Group.Phase.EMPTY : Group.Phase.STABLE;
         return new ListedGroup()

@@ -33,7 +33,7 @@ public final class KafkaFrontend implements Frontend {
     @Override
     public void rehearse() {
         new Apis(false).rehearse();
-        Errors unused = Refusals.ofReading(new BraidException(ErrorCode.UNAVAILABLE, ""));
+        Errors unused = KafkaErrors.ofReading(new BraidException(ErrorCode.UNAVAILABLE, ""));
         SimpleRecord record = new SimpleRecord(new byte[1], new byte[1]);
         new Decoder().decode(MemoryRecords.withRecords(Compression.NONE, record), 0);
     }

@@ -1,7 +1,7 @@
 package braid.kafka;
 
+import braid.host.real.ConnectionLimit;
 import braid.host.real.FrameReader;
-import braid.host.real.Places;
 import braid.host.real.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -69,7 +69,7 @@ final class Leftovers {
 
     /** Returns whether this is a write with acks=0, or enough of the start of one to tell. */
     static boolean hasNoAcks(ByteBuffer request) {
-        if (!Connection.isWrite(request) || request.limit() < NAME_AT + Short.BYTES) {
+        if (!KafkaConnection.isWrite(request) || request.limit() < NAME_AT + Short.BYTES) {
             return false;
         }
         int version = request.getShort(Short.BYTES);
@@ -152,7 +152,7 @@ final class Leftovers {
             isFirstOfRound = false;
             if (findsNothing && !heldBack) {
                 heldBack = true;
-                Places.linger(channel);
+                ConnectionLimit.linger(channel);
                 channel.pipeline().addFirst(new LaterReads(reads));
             }
             return findsNothing ? pool.ioBuffer(0) : reads.allocate(pool);

@@ -31,7 +31,7 @@ final class LogStart {
     /** Returns the offset of the first kept record, or the end if there is none. */
     long offset() {
         if (!isKnown()) {
-            return Place.UNKNOWN;
+            return FetchPosition.UNKNOWN;
         }
         return position < partition.end()
                 ? partition.numbering.offsetAfter(position)

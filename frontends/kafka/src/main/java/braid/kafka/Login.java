@@ -53,7 +53,7 @@ final class Login {
     }
 
     static CompletableFuture<SaslAuthenticateResponseData> authenticate(Call<SaslAuthenticateRequestData> call) {
-        return Refusals.orElse(call.connection().login.start(call), why -> {
+        return KafkaErrors.orElse(call.connection().login.start(call), why -> {
             if (why.isRetryable()) {
                 throw new CompletionException(why); // Clients give up on an error here, but retry a closed connection.
             }
@@ -68,7 +68,7 @@ final class Login {
     }
 
     /** Returns a handler that drops the connection if it sends too much, or takes too long, before it logs in. */
-    ChannelHandler limit(Connection connection, Loop loop) {
+    ChannelHandler limit(KafkaConnection connection, Loop loop) {
         deadline = loop.schedule(PATIENCE_MICROS, () -> connection.drop("it did not log in in time"));
         return new ChannelInboundHandlerAdapter() {
             private long bytes;
@@ -118,7 +118,7 @@ final class Login {
     private CompletableFuture<SaslAuthenticateResponseData> start(Call<SaslAuthenticateRequestData> call) {
         String message = new String(call.request().authBytes(), UTF_8);
         String password = message.substring(message.lastIndexOf('\0') + 1).strip();
-        Connection connection = call.connection();
+        KafkaConnection connection = call.connection();
         Visit<Caller> started = call.broker()
                 .callers
                 .admit(password, "Kafka", connection.channel, why -> connection.drop(why.getMessage()));

@@ -41,7 +41,7 @@ final class LossNotices {
         this.loop = loop;
     }
 
-    boolean hasArrived(News notice, Connection connection) {
+    boolean hasArrived(News notice, KafkaConnection connection) {
         Sent sent = connection.lossNotice;
         Tally past = refusals.get(new Addressee(notice, connection.host()));
         return arrivals.contains(notice)
@@ -51,7 +51,7 @@ final class LossNotices {
                         && past.lastMicros - past.firstMicros >= ENOUGH_MICROS);
     }
 
-    void onRefused(News notice, Connection connection, boolean hidesErrors) {
+    void onRefused(News notice, KafkaConnection connection, boolean hidesErrors) {
         Addressee addressee = new Addressee(notice, connection.host());
         long now = loop.nowMicros();
         Tally past = refusals.getOrDefault(addressee, new Tally(0, now, now));

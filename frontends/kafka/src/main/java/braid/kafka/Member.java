@@ -60,7 +60,7 @@ final class Member {
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
 
-    final Moment joined;
+    final JoinPoint joined;
 
     long heardAt;
 
@@ -73,7 +73,7 @@ final class Member {
     @Nullable
     CompletableFuture<SyncGroupResponseData> syncing;
 
-    Member(Profile profile, Moment joined, Loop loop) {
+    Member(Profile profile, JoinPoint joined, Loop loop) {
         this.profile = profile;
         this.joined = joined;
         this.heardAt = loop.nowMicros();

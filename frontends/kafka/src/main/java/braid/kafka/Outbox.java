@@ -15,8 +15,8 @@ import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.LeaderTime;
-import braid.server.Errand;
 import braid.server.FrontendContext;
+import braid.server.WriteScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -59,7 +59,7 @@ final class Outbox {
         }
     }
 
-    private record Entry(Errand errand, ProducerBatch batch, CompletableFuture<Long> result) {}
+    private record Entry(WriteScope errand, ProducerBatch batch, CompletableFuture<Long> result) {}
 
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
@@ -104,7 +104,7 @@ final class Outbox {
     }
 
     /** Returns the batch's offset, or {@link Outcome#NO_OFFSET}. */
-    CompletableFuture<Long> add(Errand errand, IntakeId intake, ProducerBatch batch) {
+    CompletableFuture<Long> add(WriteScope errand, IntakeId intake, ProducerBatch batch) {
         ArrayDeque<Load> unsent = queues.computeIfAbsent(intake, key -> new ToIntake(loop)).unsent;
         if (unsent.isEmpty()) {
             loop.execute(this::flush);

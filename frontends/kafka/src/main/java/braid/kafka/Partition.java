@@ -27,19 +27,19 @@ final class Partition {
     final Feed feed;
     final int stream;
     final Numbering numbering;
-    final Cache cache;
+    final BatchCache cache;
     final EndChecks endChecks = new EndChecks(this);
     final LogStart logStart;
 
     /** By their ends. They never overlap. */
     private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
 
-    private final List<Filler> fillers = new ArrayList<>();
+    private final List<CacheFiller> fillers = new ArrayList<>();
     private final Set<Fetch> waiting = new LinkedHashSet<>();
-    private final Map<Connection, Place> places = new LinkedHashMap<>();
+    private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
     private long end;
 
-    Partition(Cache cache, Claim claim) {
+    Partition(BatchCache cache, Claim claim) {
         this.cache = cache;
         this.feed = claim.feed();
         this.stream = claim.stream();
@@ -58,7 +58,7 @@ final class Partition {
     }
 
     boolean isNearItsEnd(long position) {
-        return end - position <= Filler.NEAR_CHANGES;
+        return end - position <= CacheFiller.NEAR_CHANGES;
     }
 
     void onEnd(long position) {
@@ -79,14 +79,14 @@ final class Partition {
         });
     }
 
-    Place onAsked(Fetch fetch, Connection consumer, long position) {
+    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, long position) {
         waiting.add(fetch);
-        Place place = places.computeIfAbsent(consumer, absent -> new Place(this));
+        FetchPosition place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
         place.onAsked(position);
         return place;
     }
 
-    void onAnswered(Fetch fetch, Connection consumer, Place place) {
+    void onAnswered(Fetch fetch, KafkaConnection consumer, FetchPosition place) {
         waiting.remove(fetch);
         places.put(consumer, place);
     }
@@ -107,7 +107,7 @@ final class Partition {
         for (long position = from; ; ) {
             Chunk next = chunkAfter(position);
             if (next == null || position < next.start()) {
-                Filler filler = fillerFor(position);
+                CacheFiller filler = fillerFor(position);
                 if (filler == null || !filler.fill(position, into, encodes)) {
                     return;
                 }
@@ -137,22 +137,24 @@ final class Partition {
         cache.release(chunk);
     }
 
-    void forget(Filler filler) {
+    void forget(CacheFiller filler) {
         fillers.remove(filler);
         cache.forget(fillers.size() == 1 ? fillers.get(0) : filler);
         cache.forget(filler);
     }
 
-    void rank(List<Cache.Ranked> into) {
-        long[] consumers =
-                places.values().stream().mapToLong(Place::position).sorted().toArray();
+    void rank(List<BatchCache.Ranked> into) {
+        long[] consumers = places.values().stream()
+                .mapToLong(FetchPosition::position)
+                .sorted()
+                .toArray();
         int behind = 0;
         for (Chunk chunk : chunks.values()) {
             while (behind < consumers.length && consumers[behind] < chunk.end()) {
                 behind++;
             }
             double changes = behind == 0 ? Double.POSITIVE_INFINITY : chunk.start() - consumers[behind - 1];
-            into.add(new Cache.Ranked(this, chunk, changes * chunk.size() / (chunk.end() - chunk.start())));
+            into.add(new BatchCache.Ranked(this, chunk, changes * chunk.size() / (chunk.end() - chunk.start())));
         }
     }
 
@@ -161,14 +163,14 @@ final class Partition {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
-        fillers.stream().filter(Filler::isUnused).toList().forEach(Filler::close);
+        fillers.stream().filter(CacheFiller::isUnused).toList().forEach(CacheFiller::close);
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
     }
 
-    private @Nullable Filler fillerFor(long position) {
-        Filler best = null;
-        for (Filler filler : fillers) {
+    private @Nullable CacheFiller fillerFor(long position) {
+        CacheFiller best = null;
+        for (CacheFiller filler : fillers) {
             if (filler.isComingTo(position) && (best == null || filler.position() > best.position())) {
                 best = filler;
             }
@@ -176,7 +178,7 @@ final class Partition {
         if (best != null) {
             return best;
         }
-        Filler fresh = new Filler(this, position);
+        CacheFiller fresh = new CacheFiller(this, position);
         if (fillers.isEmpty() || cache.admit(fresh) || isNearItsEnd(position)) {
             fillers.add(fresh);
             fresh.open();

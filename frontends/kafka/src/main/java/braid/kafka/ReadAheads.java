@@ -17,19 +17,19 @@ import java.util.Set;
  */
 final class ReadAheads {
     /** A filler that is behind makes its merger and its flows hold about as much again as it does. */
-    private static final long PLACE_BYTES = 2 * Filler.BYTES;
+    private static final long PLACE_BYTES = 2 * CacheFiller.BYTES;
 
     private final Loop loop;
     private final long places;
     private final long mostLiveBytes;
-    private final Set<Filler> placed = new LinkedHashSet<>();
+    private final Set<CacheFiller> placed = new LinkedHashSet<>();
     /** By feed. The first feed has the next turn. */
-    private final Map<Integer, Set<Filler>> waiting = new LinkedHashMap<>();
+    private final Map<Integer, Set<CacheFiller>> waiting = new LinkedHashMap<>();
 
     /** These have a quarter more places to themselves, which most give back at once. */
-    private final Set<Filler> waitingBriefly = new LinkedHashSet<>();
+    private final Set<CacheFiller> waitingBriefly = new LinkedHashSet<>();
 
-    private final Map<Filler, Long> liveQueues = new LinkedHashMap<>();
+    private final Map<CacheFiller, Long> liveQueues = new LinkedHashMap<>();
     private long liveBytes;
     private boolean settling;
 
@@ -39,15 +39,15 @@ final class ReadAheads {
         this.mostLiveBytes = budgetBytes / 4;
     }
 
-    /** Has a filler {@linkplain Filler#read read} once it has a place. One that starts only moments behind goes first. */
-    void await(Filler filler, boolean recent) {
+    /** Has a filler {@linkplain CacheFiller#read read} once it has a place. One that starts only moments behind goes first. */
+    void await(CacheFiller filler, boolean recent) {
         (recent ? waitingBriefly : waiting.computeIfAbsent(filler.partition.feed.id(), feed -> new LinkedHashSet<>()))
                 .add(filler);
         settleSoon();
     }
 
     /** Hears of a filler's queue. One that has read all that is known to exist, and holds little of it, needs its place no more. */
-    void onQueue(Filler filler, long bytes, boolean caughtUp) {
+    void onQueue(CacheFiller filler, long bytes, boolean caughtUp) {
         if (placed.contains(filler)) {
             if (!caughtUp) {
                 return;
@@ -61,7 +61,7 @@ final class ReadAheads {
         }
     }
 
-    void forget(Filler filler) {
+    void forget(CacheFiller filler) {
         if (placed.remove(filler)) {
             settleSoon();
         }
@@ -73,12 +73,12 @@ final class ReadAheads {
 
     /** Ends the turns that others are waiting for. */
     void sweep() {
-        List<Filler> done = placed.stream()
+        List<CacheFiller> done = placed.stream()
                 .filter(filler -> filler.hasHadItsTurn() || filler.isObstructed())
                 .limit(waitingBriefly.size()
                         + waiting.values().stream().mapToLong(Set::size).sum())
                 .toList();
-        done.forEach(Filler::close);
+        done.forEach(CacheFiller::close);
     }
 
     /** Not at once, since a fetch may be going through the fillers. */
@@ -99,15 +99,15 @@ final class ReadAheads {
                     .close();
         }
         while (placed.size() <= places + places / 4 && !waitingBriefly.isEmpty()) {
-            Filler next = waitingBriefly.iterator().next();
+            CacheFiller next = waitingBriefly.iterator().next();
             waitingBriefly.remove(next);
             placed.add(next);
             next.read();
         }
         while (placed.size() < places && !waiting.isEmpty()) {
             int feed = waiting.keySet().iterator().next();
-            Set<Filler> line = requireNonNull(waiting.remove(feed));
-            Filler next = line.iterator().next();
+            Set<CacheFiller> line = requireNonNull(waiting.remove(feed));
+            CacheFiller next = line.iterator().next();
             line.remove(next);
             if (!line.isEmpty()) {
                 waiting.put(feed, line);

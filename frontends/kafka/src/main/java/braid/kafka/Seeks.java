@@ -52,11 +52,11 @@ final class Seeks {
                                                 ? TimeSearch.find(call, feed, stream, time)
                                                 : atEdge(call, feed, stream, time),
                                         Outages::refusal));
-        return Refusals.orElse(answer, why -> {
+        return KafkaErrors.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
                     }
-                    return refusal(Refusals.ofReading(why));
+                    return refusal(KafkaErrors.ofReading(why));
                 })
                 .thenApply(found -> found.setPartitionIndex(stream));
     }

@@ -70,12 +70,13 @@ final class SkipGuard {
     /** Returns whether any of a group's offsets can no longer be read from, and logs why. Fails if that is not known. */
     static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, List<KafkaOffset> offsets) {
         return Futures.all(offsets.stream()
-                        .map(offset -> Refusals.orElse(requireKept(call, offset).thenApply(kept -> false), why -> {
-                            if (why.isRetryable()) {
-                                throw why;
-                            }
-                            return reportIfGone(call, group, offset.feed(), offset.stream(), why);
-                        }))
+                        .map(offset ->
+                                KafkaErrors.orElse(requireKept(call, offset).thenApply(kept -> false), why -> {
+                                    if (why.isRetryable()) {
+                                        throw why;
+                                    }
+                                    return reportIfGone(call, group, offset.feed(), offset.stream(), why);
+                                }))
                         .toList())
                 .thenApply(gone -> gone.contains(true));
     }

@@ -45,7 +45,7 @@ record StartOffsets(
      * @param hasProgress whether the group has committed more than 0 in any topic
      * @param lostAfter as in a ticket, if the group was told of a loss while it had the topic
      */
-    record Past(Moment since, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
+    record Past(JoinPoint since, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {

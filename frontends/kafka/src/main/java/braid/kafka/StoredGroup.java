@@ -12,7 +12,7 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
-import braid.protocol.KafkaChecks.Line;
+import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -93,7 +93,8 @@ final class StoredGroup {
         weigh();
     }
 
-    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, Line line, boolean isNew) {
+    CompletableFuture<JoinGroupResponseData> join(
+            Member.Profile profile, String type, StampBarrier line, boolean isNew) {
         CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line, isNew);
         weigh();
         return answer;
@@ -106,7 +107,7 @@ final class StoredGroup {
     }
 
     /** Stores a group that may be a lost one, and has yet to be told. */
-    void doubt(Member.Profile profile, String type, Line line, long lostAfter) {
+    void doubt(Member.Profile profile, String type, StampBarrier line, long lostAfter) {
         note(Notice.OWED);
         group.doubt(profile, type, line, lostAfter);
     }
@@ -234,7 +235,7 @@ final class StoredGroup {
 
     /** Lets the group go. Its members look for their coordinator again, which reads the record anew. */
     void close() {
-        close(Coordinator.elsewhere());
+        close(KafkaCoordinator.elsewhere());
     }
 
     Optional<String> whyClosed() {
@@ -252,7 +253,7 @@ final class StoredGroup {
     private void close(BraidException why) {
         failure = why;
         memory.close();
-        group.close(Refusals.ofGroup(why));
+        group.close(KafkaErrors.ofGroup(why));
     }
 
     private void put(KafkaOffset offset) {

@@ -110,7 +110,7 @@ final class TopicAdmin {
                         .onlyIf(call::awaited)
                         .createPinnedTable(topic.name(), partitions)
                         .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
-        return Refusals.orElse(created, why -> refusal(result, why));
+        return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
     private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {
@@ -126,7 +126,7 @@ final class TopicAdmin {
     }
 
     private static CreatableTopicResult refusal(CreatableTopicResult result, BraidException why) {
-        return result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage());
+        return result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(why.getMessage());
     }
 
     private static CompletableFuture<CreatableTopicResult> checkCreatable(Call<?> call, CreatableTopicResult result) {
@@ -139,7 +139,7 @@ final class TopicAdmin {
     }
 
     private static CompletableFuture<CreatableTopicResult> checkAbsent(Caller caller, CreatableTopicResult result) {
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 caller.client
                         .describe(result.name())
                         .thenApply(feed -> result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())),
@@ -155,10 +155,10 @@ final class TopicAdmin {
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(result);
         }
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
                         .thenApply(feed -> result.setConfigs(entriesOf(resource, settings))),
-                why -> result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage()));
+                why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(why.getMessage()));
     }
 
     /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */

@@ -89,11 +89,11 @@ final class Topics {
 
     private static CompletableFuture<MetadataResponseTopic> topic(
             Caller caller, String name, Function<Feed, MetadataResponseTopic> describe) {
-        return Refusals.orElse(
+        return KafkaErrors.orElse(
                 caller.currentTopic(name).thenApply(describe),
                 why -> new MetadataResponseTopic()
                         .setName(name)
-                        .setErrorCode(Refusals.ofTopic(why).code()));
+                        .setErrorCode(KafkaErrors.ofTopic(why).code()));
     }
 
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */

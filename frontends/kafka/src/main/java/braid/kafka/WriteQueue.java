@@ -10,9 +10,9 @@ import braid.model.Limits;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
-import braid.server.Errand;
 import braid.server.Parts;
 import braid.server.Parts.Part;
+import braid.server.WriteScope;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
@@ -42,7 +42,7 @@ final class WriteQueue {
     private record Piece(Part part, long waitsUntil, CompletableFuture<Long> saved) {}
 
     private final Loop loop;
-    private final Errand errand;
+    private final WriteScope errand;
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
 
     /** For each shard with a batch under way, what is to follow that. */
@@ -53,7 +53,7 @@ final class WriteQueue {
     /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
 
-    WriteQueue(Loop loop, Errand errand) {
+    WriteQueue(Loop loop, WriteScope errand) {
         this.loop = loop;
         this.errand = errand;
     }
@@ -184,7 +184,7 @@ final class WriteQueue {
     }
 
     private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Long>> writes) {
-        return Refusals.orElse(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)), why -> {
+        return KafkaErrors.orElse(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)), why -> {
             if (why.code() != ErrorCode.DISK_FULL || writes.stream().allMatch(WriteQueue::foundNoRoom)) {
                 throw why;
             }

@@ -1,8 +1,8 @@
 /**
  * The Kafka frontend: a feed is a topic, and the streams of its first layout are the partitions.
  *
- * <p>A {@code Connection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code Cache}, a
- * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The frontend keeps nothing
+ * <p>A {@code KafkaConnection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code BatchCache}, a
+ * {@code Produce} writes to a table, and the {@code KafkaCoordinator} runs consumer groups. The frontend keeps nothing
  * that matters, and one loop owns all but the sockets. No other part of a node uses kafka-clients.
  *
  * <p>May use: protocol, client, host.real, server.

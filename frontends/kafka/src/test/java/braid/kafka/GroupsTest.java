@@ -121,7 +121,8 @@ class GroupsTest extends ClusterFixture {
 
             // What the Java client throws depends on whether its heartbeat or its commit is refused first.
             Brokers brokers = cluster.braid.await(cluster.braid.call(new FindBrokers()));
-            try (Wire wire = new Wire(Directory.coordinatorOf(brokers, "static").address())) {
+            try (Wire wire =
+                    new Wire(CoordinatorLocator.coordinatorOf(brokers, "static").address())) {
                 assertThat(wire.commit(before, "orders", 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
                 assertThat(restarted.committed(Set.of(FIRST)).get(FIRST)).isNull();
                 assertThat(wire.commit(restarted.groupMetadata(), "orders", 1)).isEqualTo(Errors.NONE);

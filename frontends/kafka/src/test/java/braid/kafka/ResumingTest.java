@@ -217,8 +217,8 @@ class ResumingTest extends ClusterFixture {
         cluster.createTable("new", 1);
         cluster.write("new", 0, 30);
         createFeed("outlived", "old", 1);
-        var coordinator =
-                Directory.coordinatorOf(cluster.braid.await(cluster.braid.call(new FindBrokers())), "outlived");
+        var coordinator = CoordinatorLocator.coordinatorOf(
+                cluster.braid.await(cluster.braid.call(new FindBrokers())), "outlived");
         try (var consumer = member("outlived", "outlived", "auto.offset.reset", "earliest");
                 Wire reconnected = new Wire(coordinator.address())) {
             TestCluster.take(consumer, 10);

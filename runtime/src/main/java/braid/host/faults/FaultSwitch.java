@@ -2,7 +2,7 @@ package braid.host.faults;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.host.Connection;
 import braid.host.Disk;
 import braid.host.Host;
@@ -69,7 +69,7 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
-        public Calculator calculator() {
+        public ComputePool calculator() {
             return host.calculator();
         }
 

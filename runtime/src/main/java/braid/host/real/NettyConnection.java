@@ -83,12 +83,12 @@ final class NettyConnection implements Connection {
 
     /** Gives the other side a client's place, if it needs one, or throws {@code OVERLOADED}. */
     void takePlace() {
-        Places.seat(requireNonNull(channel), "connections");
+        ConnectionLimit.seat(requireNonNull(channel), "connections");
     }
 
     private void giveUpPlace() {
         if (channel != null) {
-            Places.exempt(channel);
+            ConnectionLimit.exempt(channel);
         }
     }
 

@@ -51,7 +51,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     /** Returns the places of the port that this loop listens on. */
-    public Places places() {
+    public ConnectionLimit places() {
         return network.places;
     }
 

@@ -26,7 +26,7 @@ final class NettyNetwork implements Network {
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
 
     final Resolver resolver;
-    final Places places;
+    final ConnectionLimit places;
     private final LentBuffer buffer = new LentBuffer();
     private final LentBuffer tlsBuffer = new LentBuffer();
     private final Reads reads = new Reads(buffer);
@@ -42,7 +42,7 @@ final class NettyNetwork implements Network {
         this.loop = loop;
         this.options = options;
         this.resolver = new Resolver(loop);
-        this.places = new Places(options.maxConnections());
+        this.places = new ConnectionLimit(options.maxConnections());
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /**
  * How a loop's network treats its sockets.
  *
- * @param maxConnections how many clients may be connected; see {@link Places}
+ * @param maxConnections how many clients may be connected; see {@link ConnectionLimit}
  * @param socketThreads how many other threads share the accepted connections; with 0 the loop has them itself
  * @param onAccept may add handlers, such as TLS, below the frames of an accepted connection
  * @param onDial the same for a connection to an address

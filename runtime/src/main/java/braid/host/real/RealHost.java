@@ -1,6 +1,6 @@
 package braid.host.real;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Network;
@@ -83,7 +83,7 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
-    public Calculator calculator() {
+    public ComputePool calculator() {
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() - 1);
         return workers.computeIfAbsent("calculator", key -> new ThreadWorker(loop, name + "-" + key, threads));
     }

@@ -1,6 +1,6 @@
 package braid.host.real;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.host.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
 /** A worker on daemon threads of its own. With more than one, its jobs finish in any order. */
-final class ThreadWorker implements Calculator {
+final class ThreadWorker implements ComputePool {
     private final Loop loop;
     private final ExecutorService thread;
     private final int threads;

@@ -12,19 +12,21 @@ import org.junit.jupiter.api.Test;
 class LingeringTest {
     @Test
     void theyFreeTheirPlacesAndKeepOutNewClientsOnlyOnceTheyAreAsMany() {
-        Places places = new Places(2);
+        ConnectionLimit places = new ConnectionLimit(2);
         List<EmbeddedChannel> channels =
                 Stream.generate(() -> new EmbeddedChannel()).limit(4).toList();
         channels.forEach(places::enter);
-        Places.seat(channels.get(0), "connections");
-        Places.linger(channels.get(0));
-        Places.seat(channels.get(1), "connections");
-        Places.seat(channels.get(2), "connections");
-        Places.linger(channels.get(1));
+        ConnectionLimit.seat(channels.get(0), "connections");
+        ConnectionLimit.linger(channels.get(0));
+        ConnectionLimit.seat(channels.get(1), "connections");
+        ConnectionLimit.seat(channels.get(2), "connections");
+        ConnectionLimit.linger(channels.get(1));
 
-        assertThatThrownBy(() -> Places.seat(channels.get(3), "connections")).hasMessageContaining("limit of 2");
+        assertThatThrownBy(() -> ConnectionLimit.seat(channels.get(3), "connections"))
+                .hasMessageContaining("limit of 2");
 
         var unused = channels.get(0).close();
-        assertThatCode(() -> Places.seat(channels.get(3), "connections")).doesNotThrowAnyException();
+        assertThatCode(() -> ConnectionLimit.seat(channels.get(3), "connections"))
+                .doesNotThrowAnyException();
     }
 }

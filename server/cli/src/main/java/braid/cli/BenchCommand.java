@@ -5,8 +5,8 @@ import braid.bench.cluster.HttpReader;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.crew.Share;
+import braid.bench.run.BenchRun;
 import braid.bench.run.Report;
-import braid.bench.run.Run;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;
 import braid.host.real.Address;
@@ -87,7 +87,7 @@ final class BenchCommand extends BraidCommand {
     public Integer call() throws IOException, InterruptedException {
         Workload workload = run.workload();
         Share share = share();
-        Run.validate(workload, share, givenServers().isEmpty());
+        BenchRun.validate(workload, share, givenServers().isEmpty());
         if (http != null && (secure || groups || (workload.reshuffles() && http != HttpReader.Form.WORKERS))) {
             throw invalid("--http does not go with --secure or --groups, and only its form workers goes with moves.");
         }
@@ -148,7 +148,8 @@ final class BenchCommand extends BraidCommand {
             if (http != null) {
                 target.readOverHttp(http);
             }
-            return Run.conduct(workload, target, crew, run.observer(terminal().err()));
+            return BenchRun.conduct(
+                    workload, target, crew, run.observer(terminal().err()));
         }
     }
 }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import braid.bench.cluster.BraidTarget;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
+import braid.bench.run.BenchRun;
 import braid.bench.run.ProgressPrinter;
 import braid.bench.run.Report;
-import braid.bench.run.Run;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
@@ -39,7 +39,7 @@ final class DemoCommand extends BraidCommand {
                 BraidTarget target =
                         new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, true), nodes)) {
             progress.println("Watch it live at http://" + nodes.httpAddress(0) + "/");
-            Report report = Run.conduct(workload, target, Crew.alone(), new ProgressPrinter(progress, true));
+            Report report = BenchRun.conduct(workload, target, Crew.alone(), new ProgressPrinter(progress, true));
             output().print(report.json(), "\n" + report.summary());
             if (!report.isOk()) {
                 progress.println("The nodes' logs are in " + nodes.keep(false));

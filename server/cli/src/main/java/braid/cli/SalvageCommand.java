@@ -1,7 +1,5 @@
 package braid.cli;
 
-import braid.control.LeftOutFolder;
-import braid.control.LeftOutFolder.MissingChanges;
 import braid.host.real.FileDisk;
 import braid.json.ChangeWriter;
 import braid.model.BraidException;
@@ -9,6 +7,8 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.Run;
+import braid.recovery.LeftOutFolder;
+import braid.recovery.LeftOutFolder.MissingChanges;
 import braid.wire.ByteReader;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -342,8 +342,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private RollCall rollCall(Duration patience) {
-        return new RollCall(this, folder.nodes(), patience);
+    private StartupWait rollCall(Duration patience) {
+        return new StartupWait(this, folder.nodes(), patience);
     }
 
     private LocalNode node(int id) {

@@ -36,7 +36,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves batches that a frontend has numbered, each for one {@link Errand} and only while that lasts. The client library's
+ * Saves batches that a frontend has numbered, each for one {@link WriteScope} and only while that lasts. The client library's
  * writer can do neither: it numbers batches itself, and fills each with the writes of all its callers. They go through
  * the frontend's own node as their proxy. Owned by the loop.
  */
@@ -54,13 +54,13 @@ public final class BatchSender {
 
     /** One attempt to save a batch. */
     private static final class Copy {
-        final Errand errand;
+        final WriteScope errand;
         final Batch batch;
         final CompletableFuture<Ack> answer = new CompletableFuture<>();
         Loop.Timer timeout = () -> {};
         long sentAt;
 
-        Copy(Errand errand, Batch batch) {
+        Copy(WriteScope errand, Batch batch) {
             this.errand = errand;
             this.batch = batch;
         }
@@ -97,7 +97,7 @@ public final class BatchSender {
      * Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the errand is withdrawn.
      * {@code DISK_FULL} means that no copy was saved.
      */
-    public CompletableFuture<Ack> save(Errand errand, Part part, Numbers numbers, long forMicros) {
+    public CompletableFuture<Ack> save(WriteScope errand, Part part, Numbers numbers, long forMicros) {
         Batch batch = part.toBatch(numbers);
         Set<ErrorCode> refusals = EnumSet.noneOf(ErrorCode.class);
         return Futures.retrying(

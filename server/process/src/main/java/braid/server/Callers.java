@@ -1,8 +1,8 @@
 package braid.server;
 
 import braid.host.Loop;
+import braid.host.real.ConnectionLimit;
 import braid.host.real.MemoryBudget;
-import braid.host.real.Places;
 import braid.host.real.Sockets;
 import braid.host.tls.Secrets;
 import braid.link.Dispatcher;
@@ -91,7 +91,7 @@ public final class Callers<C extends Callers.Caller> {
         try {
             Runnable disconnect = context.tenants().connect(port, token);
             channel.attr(MemoryBudget.TOKEN).set(token);
-            Places.exempt(channel);
+            ConnectionLimit.exempt(channel);
             var unused = channel.closeFuture().addListener(closed -> disconnect.run());
         } catch (BraidException refusal) {
             loop.schedule(REFUSAL_MICROS, () -> Sockets.closeNow(channel));

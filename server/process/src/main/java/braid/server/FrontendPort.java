@@ -1,9 +1,9 @@
 package braid.server;
 
 import braid.host.real.Address;
+import braid.host.real.ConnectionLimit;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
-import braid.host.real.Places;
 import braid.host.real.Sockets;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -28,7 +28,7 @@ final class FrontendPort implements AutoCloseable {
     private final Frontend frontend;
     private final FrontendContext.Shared shared;
     private final Protection protection;
-    private final Places places;
+    private final ConnectionLimit places;
     private final List<Worker> workers;
     private int next;
 
@@ -37,7 +37,7 @@ final class FrontendPort implements AutoCloseable {
             Frontend frontend,
             FrontendContext.Shared shared,
             Protection protection,
-            Places atNode,
+            ConnectionLimit atNode,
             Consumer<Throwable> onFailure) {
         this.frontend = frontend;
         this.shared = shared;
@@ -45,7 +45,7 @@ final class FrontendPort implements AutoCloseable {
         Address address = frontend.settings().listenIn(shared.configuration()).orElseThrow();
         InetSocketAddress resolved = address.resolve();
         String name = frontend.settings().listen().name().replace(".listen", "");
-        this.places = new Places(Settings.maxConnectionsIn(shared.configuration()));
+        this.places = new ConnectionLimit(Settings.maxConnectionsIn(shared.configuration()));
         NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
         NetworkOptions options = secured.withHandlers(
                 secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));

@@ -53,7 +53,7 @@ public final class PlainSessions {
     }
 
     /** Saves a part. Two that must keep their order must not be under way together. */
-    public CompletableFuture<Ack> save(Errand errand, Part part) {
+    public CompletableFuture<Ack> save(WriteScope errand, Part part) {
         ToShard way = wayTo(part.shard());
         return Futures.retrying(
                         loop, WHILE_WANTED, () -> errand.whyWithdrawn() == null, () -> recentStamp(part.shard()))

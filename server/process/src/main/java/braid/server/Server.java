@@ -113,7 +113,7 @@ public final class Server implements AutoCloseable {
                 tenants.limitConnections(Settings.maxConnectionsIn(file));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
-                Farewell.arrange(node, host, failure);
+                GracefulShutdown.arrange(node, host, failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);

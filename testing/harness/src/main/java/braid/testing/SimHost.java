@@ -1,6 +1,6 @@
 package braid.testing;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
@@ -70,7 +70,7 @@ public final class SimHost implements Host {
     }
 
     @Override
-    public Calculator calculator() {
+    public ComputePool calculator() {
         return process.calculator();
     }
 

@@ -1,6 +1,6 @@
 package braid.testing;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import braid.host.Connection;
 import braid.host.Loop;
 import braid.host.Network;
@@ -93,7 +93,7 @@ final class SimProcess implements Loop, Network {
         return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split(), true));
     }
 
-    Calculator calculator() {
+    ComputePool calculator() {
         return workers.computeIfAbsent("calculator", unused -> new SimWorker(this, random.split(), false));
     }
 

@@ -1,6 +1,6 @@
 package braid.testing;
 
-import braid.host.Calculator;
+import braid.host.ComputePool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * Runs each job in one instant, with a wait before it and another, as long as its disk work takes, before the loop
  * hears the result. So a crash can find a job not begun, or done but not reported.
  */
-final class SimWorker implements Calculator {
+final class SimWorker implements ComputePool {
     private static final long STALL_CHECK_MICROS = 20_000;
 
     private final SimProcess process;

@@ -2,10 +2,10 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import braid.control.LeftOutFolder;
 import braid.host.Disk;
 import braid.model.ChangeFormat;
 import braid.model.Position;
+import braid.recovery.LeftOutFolder;
 import braid.wire.ByteReader;
 import java.io.IOException;
 import java.util.List;

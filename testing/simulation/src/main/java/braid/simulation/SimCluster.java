@@ -21,7 +21,7 @@ import braid.model.Table;
 import braid.node.Node;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
-import braid.simulation.check.History;
+import braid.simulation.check.ClientHistory;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -75,7 +75,7 @@ final class SimCluster {
     final World world;
     final Plan plan;
     final List<SimNode> nodes = new ArrayList<>();
-    final History history = new History();
+    final ClientHistory history = new ClientHistory();
     final Times times = new Times(nodes);
     /** The operator's client, which no fault touches. */
     final BraidClient operator;

@@ -2,7 +2,7 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -51,7 +51,7 @@ final class SimHttpTeam {
         this.feed = feed;
         this.whole = size == 0;
         this.clients = clients;
-        this.losses = new TeamLosses(cluster.history, Groups.shardOf("http-team", cluster.plan.shards()));
+        this.losses = new TeamLosses(cluster.history, GroupRouter.shardOf("http-team", cluster.plan.shards()));
         this.log = cluster.history.team("http-team", feed.id()).with(losses);
         while (workers.size() < Math.max(1, size)) {
             workers.add(new Worker());

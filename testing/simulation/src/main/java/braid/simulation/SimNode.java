@@ -3,12 +3,12 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
-import braid.control.LeftOutFolder;
 import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.node.Node;
+import braid.recovery.LeftOutFolder;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;

@@ -10,7 +10,7 @@ import braid.client.CursorStore;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -50,7 +50,7 @@ final class SimTeam {
         this.name = name;
         this.feed = feed;
         this.database = ownCursors ? new Database() : null;
-        this.losses = new TeamLosses(cluster.history, Groups.shardOf(name, cluster.plan.shards()));
+        this.losses = new TeamLosses(cluster.history, GroupRouter.shardOf(name, cluster.plan.shards()));
         this.log = cluster.history.team(name, feed.id()).with(losses);
     }
 

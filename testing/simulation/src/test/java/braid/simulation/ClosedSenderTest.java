@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.server.BatchSender;
-import braid.server.Errand;
 import braid.server.FrontendContext;
 import braid.server.Parts;
 import braid.server.PlainSessions;
+import braid.server.WriteScope;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -27,7 +27,7 @@ final class ClosedSenderTest extends Story {
         sender.close();
 
         var refusedAsClosed = new PlainSessions(host.loop(), sender)
-                .save(new Errand(context), new Parts(changes).add(0, Bytes.EMPTY))
+                .save(new WriteScope(context), new Parts(changes).add(0, Bytes.EMPTY))
                 .handle((ack, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.CLOSED));
 
         assertThat(world.await(refusedAsClosed)).isTrue();

@@ -3,7 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Start;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.Cursor;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HttpNeighboursTest extends Story {
     private final String group = IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "team" + i)
-            .filter(name -> Groups.shardOf(name, 2) == 0)
+            .filter(name -> GroupRouter.shardOf(name, 2) == 0)
             .findFirst()
             .orElseThrow();
 

@@ -3,7 +3,7 @@ package braid.simulation;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.KafkaProtocol.ClaimOffset;
@@ -20,7 +20,7 @@ final class KafkaLossesTest extends Story {
     private static final int RECOVERED = 1;
     private static final String GROUP = IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "team" + i)
-            .filter(name -> Groups.shardOf(name, 2) != RECOVERED)
+            .filter(name -> GroupRouter.shardOf(name, 2) != RECOVERED)
             .findFirst()
             .orElseThrow();
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.SeekOptions;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.Table;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -59,7 +59,7 @@ final class KafkaStartsTest extends Story {
 
     private final String group = IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "team" + i)
-            .filter(name -> Groups.shardOf(name, SHARDS) == 0)
+            .filter(name -> GroupRouter.shardOf(name, SHARDS) == 0)
             .findFirst()
             .orElseThrow();
     private SimKafkaClient kafka;

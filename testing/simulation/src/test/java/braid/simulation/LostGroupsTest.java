@@ -10,7 +10,7 @@ import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Start;
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.View;
@@ -253,7 +253,7 @@ final class LostGroupsTest extends Story {
     static String groupIn(int shard, String prefix) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> prefix + i)
-                .filter(name -> Groups.shardOf(name, 2) == shard)
+                .filter(name -> GroupRouter.shardOf(name, 2) == shard)
                 .findFirst()
                 .orElseThrow();
     }

@@ -2,7 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.group.Groups;
+import braid.group.GroupRouter;
 import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 final class StaleCoordinatorTest extends Story {
     private final String group = IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "team" + i)
-            .filter(name -> Groups.shardOf(name, 3) == 2)
+            .filter(name -> GroupRouter.shardOf(name, 3) == 2)
             .findFirst()
             .orElseThrow();
     private final Set<String> keys = new HashSet<>();

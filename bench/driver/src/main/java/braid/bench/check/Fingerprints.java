@@ -1,15 +1,15 @@
 package braid.bench.check;
 
 import braid.bench.load.Mix;
+import braid.bench.system.BenchWrite;
 import braid.bench.system.Delivery;
-import braid.bench.system.Write;
 import java.util.zip.CRC32C;
 
 /** Boils a change down to 64 bits, the same at the writer and at the worker. One thread at a time uses an instance. */
 public final class Fingerprints {
     private final CRC32C crc = new CRC32C();
 
-    public long content(Write write) {
+    public long content(BenchWrite write) {
         crc.reset();
         crc.update(write.key());
         crc.update(write.body());

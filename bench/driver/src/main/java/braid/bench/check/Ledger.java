@@ -46,8 +46,8 @@ public final class Ledger {
         return savedByTable[table].sum();
     }
 
-    public Tally tally(BitSet included, int maxRanges) {
-        Tally tally = Tally.empty(logs.count(), maxRanges);
+    public DeliveryTally tally(BitSet included, int maxRanges) {
+        DeliveryTally tally = DeliveryTally.empty(logs.count(), maxRanges);
         included.stream()
                 .forEach(log -> tally.add(log, state.get(log * STRIDE + COUNT), state.get(log * STRIDE + SUM)));
         return tally;

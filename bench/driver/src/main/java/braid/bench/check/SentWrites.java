@@ -58,8 +58,8 @@ public final class SentWrites {
     }
 
     /** Returns what was acknowledged up to where a team has stopped. */
-    public Tally tallyUpTo(TeamCheck team, BitSet feed, int maxRanges) {
-        Tally tally = Tally.empty(logs, maxRanges);
+    public DeliveryTally tallyUpTo(TeamCheck team, BitSet feed, int maxRanges) {
+        DeliveryTally tally = DeliveryTally.empty(logs, maxRanges);
         all(feed)
                 .filter(sent -> sent.sequence <= team.position(sent.log))
                 .forEach(sent -> tally.add(sent.log, 1, Fingerprints.placed(sent.content, sent.log, sent.sequence)));

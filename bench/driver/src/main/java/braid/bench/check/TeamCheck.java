@@ -99,8 +99,8 @@ public final class TeamCheck {
         covered = to.covered;
     }
 
-    public Tally tally(int maxRanges) {
-        Tally tally = Tally.empty(logs.count(), maxRanges);
+    public DeliveryTally tally(int maxRanges) {
+        DeliveryTally tally = DeliveryTally.empty(logs.count(), maxRanges);
         for (int log = 0; log < logs.count(); log++) {
             tally.add(log, position(log), state[log * STRIDE + SUM]);
         }

@@ -8,7 +8,7 @@
  *   <li>{@link braid.bench.check.Ledger}: a write is numbered above every write of its log that was acknowledged before
  *       it was sent.
  *   <li>{@link braid.bench.check.TeamCheck}: a team's workers process each log's numbers one by one, from 1.
- *   <li>{@link braid.bench.check.Tally}: the sum of the fingerprints of (log, number, content) is the same for what a
+ *   <li>{@link DeliveryTally}: the sum of the fingerprints of (log, number, content) is the same for what a
  *       team got as for what was acknowledged.
  * </ul>
  *

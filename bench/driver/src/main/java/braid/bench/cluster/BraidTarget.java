@@ -2,15 +2,15 @@ package braid.bench.cluster;
 
 import braid.bench.load.Keys;
 import braid.bench.system.Assignment;
+import braid.bench.system.BenchWrite;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
-import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.TeamSet;
+import braid.bench.workload.WorkloadEvent;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Saved;
@@ -188,7 +188,7 @@ public final class BraidTarget implements Target {
     }
 
     @Override
-    public void inflict(List<Integer> nodes, Event.Switched fault) {
+    public void inflict(List<Integer> nodes, WorkloadEvent.Switched fault) {
         var request = owned().orderFor(nodes, fault);
         client.await(Futures.all(nodes.stream()
                 .filter(node -> owned().pid(node).isPresent())
@@ -197,7 +197,7 @@ public final class BraidTarget implements Target {
     }
 
     @Override
-    public void move(Event.Move move) {
+    public void move(WorkloadEvent.Move move) {
         int percent = (int) Math.max(1, Math.round(100 * move.share()));
         client.await(admin.reshape(mainFeed.name(), new Shape.Share(move.from(), percent, move.to())));
     }
@@ -220,7 +220,7 @@ public final class BraidTarget implements Target {
         client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
         for (int node : nodes) {
             client.await(admin.remove(node));
-            owned().apply(Event.Step.KILL, node);
+            owned().apply(WorkloadEvent.Step.KILL, node);
         }
     }
 
@@ -265,7 +265,7 @@ public final class BraidTarget implements Target {
                 .build();
     }
 
-    private boolean send(Writer writer, Write write, Sender.Receipt receipt) {
+    private boolean send(Writer writer, BenchWrite write, Sender.Receipt receipt) {
         int table = write.table();
         Bytes body = Bytes.of(write.body());
         CompletableFuture<Saved> result;
@@ -274,7 +274,7 @@ public final class BraidTarget implements Target {
                     logs.tableName(table),
                     Bytes.of(write.key()),
                     write.isDelete() ? null : body,
-                    write.isDelete() ? List.of(new Header(Write.ID_HEADER, body)) : List.of());
+                    write.isDelete() ? List.of(new Header(BenchWrite.ID_HEADER, body)) : List.of());
         } catch (BraidException refusal) {
             if (refusal.isRetryable()) {
                 return false;

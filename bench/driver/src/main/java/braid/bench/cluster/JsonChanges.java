@@ -2,9 +2,9 @@ package braid.bench.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import braid.bench.system.Batch;
+import braid.bench.system.BenchWrite;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
-import braid.bench.system.Write;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,7 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** The changes of one HTTP reader, one piece of its answers at a time. A workload's keys and values are ASCII. */
-final class JsonChanges implements Batch {
+final class JsonChanges implements DeliveredBatch {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
     private final int stream;
@@ -113,7 +113,7 @@ final class JsonChanges implements Batch {
     /** They follow the value, and only a delete has one. */
     private void readHeaders() throws IOException {
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            if (!name.equals(Write.ID_HEADER) || json.nextToken() != JsonToken.VALUE_STRING) {
+            if (!name.equals(BenchWrite.ID_HEADER) || json.nextToken() != JsonToken.VALUE_STRING) {
                 throw new IOException("A change has a header that nobody wrote: " + name);
             }
             body.copyFrom(json);

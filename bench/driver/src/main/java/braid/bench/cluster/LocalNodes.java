@@ -1,8 +1,8 @@
 package braid.bench.cluster;
 
 import braid.bench.system.Processes;
-import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
+import braid.bench.workload.WorkloadEvent;
 import braid.host.faults.FaultProtocol;
 import braid.host.tls.Credentials;
 import braid.link.LinkProtocol.Done;
@@ -53,7 +53,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
     public LocalNodes(Workload workload, Options options) throws IOException {
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put(Settings.RETENTION.name(), Math.round(workload.retention() * 1000) + "ms");
-        if (workload.has(Event.Switched.class)) {
+        if (workload.has(WorkloadEvent.Switched.class)) {
             settings.put(Settings.FAULT_SWITCH.name(), "true");
         }
         settings.putAll(options.settings);
@@ -118,7 +118,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
     }
 
     @Override
-    public void apply(Event.Step step, int node) {
+    public void apply(WorkloadEvent.Step step, int node) {
         switch (step) {
             case KILL -> {
                 shouldRun.remove(node);
@@ -148,19 +148,19 @@ public final class LocalNodes implements Processes, AutoCloseable {
     }
 
     /** Returns what tells each of these nodes to begin a fault. */
-    Request<Done> orderFor(List<Integer> nodes, Event.Switched fault) {
+    Request<Done> orderFor(List<Integer> nodes, WorkloadEvent.Switched fault) {
         long micros = Math.round(fault.seconds() * 1e6);
-        if (fault instanceof Event.SlowLink link) {
+        if (fault instanceof WorkloadEvent.SlowLink link) {
             return new FaultProtocol.SlowLink(
                     Math.round(link.delayMillis() * 1000),
                     (int) Math.round(link.lossShare() * 1e6),
                     Math.round(link.megabits() * 1e6 / 8),
                     micros);
-        } else if (fault instanceof Event.SlowDisk disk) {
+        } else if (fault instanceof WorkloadEvent.SlowDisk disk) {
             return new FaultProtocol.SlowDisk(
                     Math.round(disk.syncMillis() * 1000), Math.round(disk.mebibytes() * (1 << 20)), micros);
         }
-        Event.Cut cut = (Event.Cut) fault;
+        WorkloadEvent.Cut cut = (WorkloadEvent.Cut) fault;
         List<Integer> side =
                 Stream.concat(nodes.stream(), cut.spared().stream()).toList();
         return new FaultProtocol.Cut(

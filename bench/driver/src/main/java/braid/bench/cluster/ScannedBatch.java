@@ -1,14 +1,14 @@
 package braid.bench.cluster;
 
-import braid.bench.load.Values;
-import braid.bench.system.Batch;
+import braid.bench.load.ValueGenerator;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 
 /** One of the client's batches, read with no allocation for each change. */
-final class ScannedBatch implements Batch {
+final class ScannedBatch implements DeliveredBatch {
     private final braid.client.Batch batch;
     private final PartitionNumbers logs;
     private final Scan scan;
@@ -39,7 +39,7 @@ final class ScannedBatch implements Batch {
         window.isDelete = change.valueLength() < 0;
         window.setKey(change.array(), change.keyOffset(), change.keyLength());
         if (window.isDelete) { // The value of its one header ends the headers.
-            int length = Math.min(Values.ID_BODY_BYTES, change.headersLength());
+            int length = Math.min(ValueGenerator.ID_BODY_BYTES, change.headersLength());
             window.setBody(change.array(), change.headersOffset() + change.headersLength() - length, length);
         } else {
             window.setBody(change.array(), change.valueOffset(), change.valueLength());

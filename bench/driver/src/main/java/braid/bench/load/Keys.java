@@ -34,14 +34,14 @@ public final class Keys {
     byte[] of(int partition, int rank) {
         long noise = Mix.of(partition, rank);
         byte[] key = new byte[MIN_BYTES + Math.floorMod(noise, MAX_PADDING + 1)];
-        Values.writeHex(key, PREFIX_DIGITS, rank); // The delimiter takes the place of its first digit, a zero.
+        ValueGenerator.writeHex(key, PREFIX_DIGITS, rank); // The delimiter takes the place of its first digit, a zero.
         writePrefix(key, prefixes[partition]);
         Arrays.fill(key, MIN_BYTES, key.length, (byte) '-');
         return key;
     }
 
     private static void writePrefix(byte[] key, int prefix) {
-        Values.writeHex(key, 0, prefix);
+        ValueGenerator.writeHex(key, 0, prefix);
         key[PREFIX_DIGITS] = (byte) DELIMITER.charAt(0);
     }
 }

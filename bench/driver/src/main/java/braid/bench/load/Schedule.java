@@ -1,6 +1,6 @@
 package braid.bench.load;
 
-import braid.bench.system.Write;
+import braid.bench.system.BenchWrite;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.Load;
 import braid.model.Table;
@@ -19,7 +19,7 @@ public final class Schedule {
     /** The due time of what comes after a writer's last write. */
     public static final long NEVER = Long.MAX_VALUE;
 
-    private record Source(Load load, long seed, Keys keys, Slots slots, Zipf slotZipf, Zipf keyZipf) {}
+    private record Source(Load load, long seed, Keys keys, LoadSlots slots, Zipf slotZipf, Zipf keyZipf) {}
 
     private final Workload workload;
     private final List<Source> sources = new ArrayList<>();
@@ -43,7 +43,7 @@ public final class Schedule {
                     load,
                     seed,
                     keys.get(load.table()),
-                    new Slots(load, partitions, new SplittableRandom(seed)),
+                    new LoadSlots(load, partitions, new SplittableRandom(seed)),
                     new Zipf(load.partitionZipf(), load.busy()),
                     new Zipf(load.keyZipf(), load.keys())));
         }
@@ -59,7 +59,7 @@ public final class Schedule {
 
     /** One writer's writes, in the order in which they fall due. One thread owns an instance. */
     public final class Writes {
-        private final Values values = new Values();
+        private final ValueGenerator values = new ValueGenerator();
         private final List<Arrivals> loads = new ArrayList<>();
         private final int writer;
         private long drawn;
@@ -78,13 +78,14 @@ public final class Schedule {
             return due;
         }
 
-        public Write next() {
+        public BenchWrite next() {
             int first = 0;
             while (loads.get(first).due != due) {
                 first++;
             }
-            int serial = (int) (drawn++ % (Values.SERIALS / workload.writers())) * workload.writers() + writer;
-            Write write = loads.get(first).next(Values.id(due + micros(workload.warmup()), serial), values);
+            int serial = (int) (drawn++ % (ValueGenerator.SERIALS / workload.writers())) * workload.writers() + writer;
+            BenchWrite write =
+                    loads.get(first).next(ValueGenerator.id(due + micros(workload.warmup()), serial), values);
             due = NEVER;
             for (int i = 0; i < loads.size(); i++) {
                 due = Math.min(due, loads.get(i).due);
@@ -112,13 +113,14 @@ public final class Schedule {
             advance();
         }
 
-        Write next(long id, Values values) {
+        BenchWrite next(long id, ValueGenerator values) {
             int slot = load.sweep() ? (int) (swept % load.busy()) : source.slotZipf.next(random);
             int partition = source.slots.partition(slot, time);
             byte[] key = source.keys.of(partition, source.keyZipf.next(random));
             boolean isDelete = random.nextDouble() < load.deleteShare();
-            int size = isDelete ? Values.ID_BODY_BYTES : Values.drawSize(load.valueBytes(), random);
-            Write write = new Write(due, load.table(), partition, key, isDelete, values.body(id, size, random));
+            int size = isDelete ? ValueGenerator.ID_BODY_BYTES : ValueGenerator.drawSize(load.valueBytes(), random);
+            BenchWrite write =
+                    new BenchWrite(due, load.table(), partition, key, isDelete, values.body(id, size, random));
             advance();
             return write;
         }

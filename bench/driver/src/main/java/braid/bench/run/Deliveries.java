@@ -1,8 +1,8 @@
 package braid.bench.run;
 
 import braid.bench.check.Fingerprints;
-import braid.bench.load.Values;
-import braid.bench.system.Batch;
+import braid.bench.load.ValueGenerator;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
 import java.util.Arrays;
 
@@ -28,7 +28,7 @@ final class Deliveries {
     private Deliveries() {}
 
     /** Reads at most so many changes. The result lasts until this thread reads again. */
-    static Deliveries read(Batch batch, int most, RunClock clock) {
+    static Deliveries read(DeliveredBatch batch, int most, RunClock clock) {
         Deliveries read = OF_THREAD.get();
         read.count = 0;
         for (int taken = STRETCH; taken == STRETCH; read.count += taken) {
@@ -39,13 +39,13 @@ final class Deliveries {
         return read;
     }
 
-    private int readStretch(Batch batch, int most) {
+    private int readStretch(DeliveredBatch batch, int most) {
         int at = count;
         for (int end = at + most; at < end && batch.next(window); at++) {
             logs[at] = window.log;
             sequences[at] = window.sequence;
             contents[at] = fingerprints.content(window);
-            dues[at] = Values.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
+            dues[at] = ValueGenerator.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
         }
         return at - count;
     }

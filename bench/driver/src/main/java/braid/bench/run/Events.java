@@ -1,7 +1,7 @@
 package braid.bench.run;
 
 import braid.bench.system.Processes;
-import braid.bench.workload.Event;
+import braid.bench.workload.WorkloadEvent;
 import braid.model.BraidException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,28 +18,33 @@ import org.jspecify.annotations.Nullable;
 final class Events {
     /** How an event went. {@code finished} is null if it never did. */
     record Outcome(
-            Event event, List<Integer> nodes, @Nullable Double finished, int refusals, String lastRefusal) {}
+            WorkloadEvent event,
+            List<Integer> nodes,
+            @Nullable Double finished,
+            int refusals,
+            String lastRefusal) {}
 
     private final Stage stage;
     private final Usage usage;
     private final Consumer<String> narrator;
-    private final List<Event> events;
+    private final List<WorkloadEvent> events;
     private final List<Progress> started = new ArrayList<>();
     /** The nodes that are down once all the steps begun so far are done. */
     private final SortedSet<Integer> down = new TreeSet<>();
 
     private final Map<Integer, CompletableFuture<Void>> lastStep = new TreeMap<>();
 
-    Events(Stage stage, List<Event> events, Usage usage, Consumer<String> narrator) {
+    Events(Stage stage, List<WorkloadEvent> events, Usage usage, Consumer<String> narrator) {
         this.stage = stage;
         this.usage = usage;
         this.narrator = narrator;
-        this.events =
-                events.stream().sorted(Comparator.comparingDouble(Event::at)).toList();
+        this.events = events.stream()
+                .sorted(Comparator.comparingDouble(WorkloadEvent::at))
+                .toList();
     }
 
     void run() throws InterruptedException {
-        for (Event event : events) {
+        for (WorkloadEvent event : events) {
             stage.clock().sleepUntilSecond(event.at());
             Progress progress = new Progress(event, nodesOf(event.action()));
             synchronized (this) {
@@ -64,11 +69,11 @@ final class Events {
                 .toList();
     }
 
-    private List<Integer> nodesOf(Event.Action action) {
-        Event.Nodes nodes;
-        if (action instanceof Event.Fault fault) {
+    private List<Integer> nodesOf(WorkloadEvent.Action action) {
+        WorkloadEvent.Nodes nodes;
+        if (action instanceof WorkloadEvent.Fault fault) {
             nodes = fault.nodes();
-        } else if (action instanceof Event.RemoveNodes remove) {
+        } else if (action instanceof WorkloadEvent.RemoveNodes remove) {
             nodes = remove.nodes();
         } else {
             return List.of();
@@ -82,15 +87,15 @@ final class Events {
 
     /** Does what must follow the listed order, and returns the rest. */
     private Stage.Script prepare(Progress progress) {
-        Event.Action action = progress.event.action();
+        WorkloadEvent.Action action = progress.event.action();
         List<Integer> nodes = progress.nodes;
-        if (action instanceof Event.OnNodes each) {
+        if (action instanceof WorkloadEvent.OnNodes each) {
             List<CompletableFuture<Void>> steps = new ArrayList<>();
             nodes.forEach(node -> steps.add(enqueue(each.step(), node)));
             return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))::get;
-        } else if (action instanceof Event.Pause pause) {
+        } else if (action instanceof WorkloadEvent.Pause pause) {
             return () -> pause(nodes, pause.seconds());
-        } else if (action instanceof Event.Stutter stutter) {
+        } else if (action instanceof WorkloadEvent.Stutter stutter) {
             return () -> {
                 double start = stage.clock().seconds();
                 for (int i = 0; i * stutter.everySeconds() < stutter.seconds(); i++) {
@@ -98,30 +103,30 @@ final class Events {
                     pause(nodes, stutter.pauseSeconds());
                 }
             };
-        } else if (action instanceof Event.Switched fault) {
+        } else if (action instanceof WorkloadEvent.Switched fault) {
             return () -> {
                 retrying(progress, () -> stage.target().inflict(nodes, fault));
                 stage.clock().sleepUntilSecond(stage.clock().seconds() + fault.seconds());
             };
-        } else if (action instanceof Event.Move move) {
+        } else if (action instanceof WorkloadEvent.Move move) {
             return () -> retrying(progress, () -> stage.target().move(move));
-        } else if (action instanceof Event.SetStreams resize) {
+        } else if (action instanceof WorkloadEvent.SetStreams resize) {
             return () -> retrying(progress, () -> stage.target().setStreams(resize.streams()));
-        } else if (action instanceof Event.AddNodes add) {
+        } else if (action instanceof WorkloadEvent.AddNodes add) {
             return () -> stage.target().addNodes(add.count());
         }
         return () -> retrying(progress, () -> stage.target().removeNodes(nodes));
     }
 
-    private CompletableFuture<Void> enqueue(Event.Step step, int node) {
+    private CompletableFuture<Void> enqueue(WorkloadEvent.Step step, int node) {
         boolean isDown = down.contains(node);
-        if (isDown == (step == Event.Step.KILL)) {
+        if (isDown == (step == WorkloadEvent.Step.KILL)) {
             throw new IllegalStateException(
                     step + " cannot be done to node " + node + (isDown ? ": it is down." : ": it is up."));
         }
-        if (step == Event.Step.KILL) {
+        if (step == WorkloadEvent.Step.KILL) {
             down.add(node);
-        } else if (step == Event.Step.RESTART) {
+        } else if (step == WorkloadEvent.Step.RESTART) {
             down.remove(node);
         }
         CompletableFuture<Void> before = lastStep.getOrDefault(node, CompletableFuture.completedFuture(null));
@@ -167,13 +172,13 @@ final class Events {
     }
 
     private static final class Progress {
-        final Event event;
+        final WorkloadEvent event;
         final List<Integer> nodes;
         volatile @Nullable Double finished;
         int refusals;
         String lastRefusal = "";
 
-        Progress(Event event, List<Integer> nodes) {
+        Progress(WorkloadEvent event, List<Integer> nodes) {
             this.event = event;
             this.nodes = nodes;
         }

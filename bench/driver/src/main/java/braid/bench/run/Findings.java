@@ -1,6 +1,6 @@
 package braid.bench.run;
 
-import braid.bench.check.Tally;
+import braid.bench.check.DeliveryTally;
 import braid.bench.measure.CatchUps.CatchUp;
 import braid.bench.measure.Delays;
 import java.util.List;
@@ -18,13 +18,13 @@ record Findings(
         Usage.Figures servers) {
 
     /** One set of teams: what its feed must hold of this generator's writes, and what its workers here got. */
-    record OfSet(Tally acknowledged, List<OfTeam> teams, Map<Integer, Delays> waits) {}
+    record OfSet(DeliveryTally acknowledged, List<OfTeam> teams, Map<Integer, Delays> waits) {}
 
     /** {@code expiredAt} has the time, in seconds, if the team was stopped by an expired cursor. */
     record OfTeam(
             int number,
             String name,
-            Tally delivered,
+            DeliveryTally delivered,
             long repeats,
             int cursorBytesMax,
             List<CatchUp> catchUps,

@@ -1,7 +1,7 @@
 package braid.bench.run;
 
+import braid.bench.check.DeliveryTally;
 import braid.bench.check.OrderSample;
-import braid.bench.check.Tally;
 import braid.bench.measure.CatchUps.CatchUp;
 import braid.bench.measure.Delays;
 import braid.bench.measure.HistoryReads;
@@ -92,13 +92,14 @@ final class ReportWriter {
                 .toList();
         Map<Integer, List<Findings.OfTeam>> teams = shares.stream()
                 .collect(Collectors.groupingBy(Findings.OfTeam::number, TreeMap::new, Collectors.toList()));
-        Tally acknowledged = sum(
+        DeliveryTally acknowledged = sum(
                 parts.stream().map(part -> part.sets().get(set).acknowledged()).toList());
         long deliveries = 0;
         ObjectNode expired = out.objectNode();
         for (List<Findings.OfTeam> team : teams.values()) {
             Findings.OfTeam first = team.get(0);
-            Tally delivered = sum(team.stream().map(Findings.OfTeam::delivered).toList());
+            DeliveryTally delivered =
+                    sum(team.stream().map(Findings.OfTeam::delivered).toList());
             deliveries += Arrays.stream(delivered.counts()).sum();
             List<Double> expiries =
                     team.stream().flatMap(share -> share.expiredAt().stream()).toList();
@@ -227,9 +228,10 @@ final class ReportWriter {
         return merged;
     }
 
-    private Tally sum(List<Tally> tallies) {
-        Tally first = tallies.get(0);
-        Tally sum = new Tally(first.logsEach(), new long[first.counts().length], new long[first.sums().length]);
+    private DeliveryTally sum(List<DeliveryTally> tallies) {
+        DeliveryTally first = tallies.get(0);
+        DeliveryTally sum =
+                new DeliveryTally(first.logsEach(), new long[first.counts().length], new long[first.sums().length]);
         tallies.forEach(sum::add);
         return sum;
     }

@@ -5,7 +5,7 @@ import braid.bench.load.Schedule;
 import braid.bench.measure.CatchUps;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Assignment;
-import braid.bench.system.Batch;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Receiver;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload.TeamSet;
@@ -167,7 +167,7 @@ final class Team {
         }
 
         @Override
-        public boolean take(Batch batch) {
+        public boolean take(DeliveredBatch batch) {
             taking.readLock().lock();
             try {
                 return born != generation.get() || process(batch);
@@ -176,7 +176,7 @@ final class Team {
             }
         }
 
-        private boolean process(Batch batch) {
+        private boolean process(DeliveredBatch batch) {
             if (!assignment.includes(batch.stream())) {
                 stage.violations().add("A worker of team " + name + " got another's stream, " + batch.stream() + ".");
             }

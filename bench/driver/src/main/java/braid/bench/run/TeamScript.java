@@ -26,7 +26,7 @@ final class TeamScript {
             steps.add(new Step(set.join(), () -> team.beginCatchUp(set.join())));
             steps.add(new Step(set.join(), this::join));
         } else {
-            steps.add(new Step(set.join() - Run.LEAD_SECONDS, this::join));
+            steps.add(new Step(set.join() - BenchRun.LEAD_SECONDS, this::join));
         }
         for (int i = 1; set.reconnectEvery() > 0 && i * set.reconnectEvery() < end; i++) {
             if (i * set.reconnectEvery() > set.join()) {

@@ -1,7 +1,7 @@
 package braid.bench.run;
 
 import braid.bench.measure.HistoryReads;
-import braid.bench.measure.ProcessCounters;
+import braid.bench.measure.ProcessUsage;
 import braid.bench.measure.Totals;
 import braid.bench.system.Counter;
 import braid.bench.system.Processes;
@@ -86,7 +86,7 @@ final class Usage {
     /** Takes the last reading of a process that is about to be killed. */
     void onKilling(int node, long pid) {
         synchronized (processes) { // A reading must not overtake an older one, which would look like a restart.
-            processes.totals.update(Integer.toString(node), ProcessCounters.of(pid));
+            processes.totals.update(Integer.toString(node), ProcessUsage.of(pid));
         }
     }
 
@@ -98,7 +98,7 @@ final class Usage {
         for (int node = 0; node < nodes.count(); node++) {
             long pid = nodes.pid(node).orElse(-1);
             if (pid >= 0 && eligible.test(node)) {
-                long used = ProcessCounters.of(pid).getOrDefault(Counter.CPU_MICROS, 0L) - before.getOrDefault(pid, 0L);
+                long used = ProcessUsage.of(pid).getOrDefault(Counter.CPU_MICROS, 0L) - before.getOrDefault(pid, 0L);
                 busiest = used > most ? node : busiest;
                 most = Math.max(most, used);
             }
@@ -131,7 +131,7 @@ final class Usage {
     }
 
     private Map<String, Map<String, Long>> sampleGenerator() {
-        Map<String, Long> counters = ProcessCounters.of(ProcessHandle.current().pid());
+        Map<String, Long> counters = ProcessUsage.of(ProcessHandle.current().pid());
         counters.put(
                 GC_MILLIS,
                 ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -148,12 +148,12 @@ final class Usage {
             for (int node = 0; node < nodes.count(); node++) {
                 String name = Integer.toString(node);
                 nodes.pid(node).ifPresent(pid -> {
-                    Map<String, Long> counters = ProcessCounters.of(pid);
+                    Map<String, Long> counters = ProcessUsage.of(pid);
                     sample.put(name, counters);
                     cpu.put(pid, counters.getOrDefault(Counter.CPU_MICROS, 0L));
                 });
             }
-            ProcessCounters.loopbackBytes().ifPresent(bytes -> sample.put("lo", Map.of(Counter.NETWORK_BYTES, bytes)));
+            ProcessUsage.loopbackBytes().ifPresent(bytes -> sample.put("lo", Map.of(Counter.NETWORK_BYTES, bytes)));
         });
         recentCpu.addLast(cpu);
         if (recentCpu.size() > BUSIEST_SECONDS + 1) {

@@ -6,9 +6,9 @@ import braid.bench.check.OrderSample;
 import braid.bench.check.SentWrites;
 import braid.bench.load.Schedule;
 import braid.bench.measure.Timeline;
+import braid.bench.system.BenchWrite;
 import braid.bench.system.Logs;
 import braid.bench.system.Sender;
-import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,7 @@ final class Writers {
     static final class Writer {
         private final Sender sender;
         private final Schedule.Writes writes;
-        private @Nullable Write refused;
+        private @Nullable BenchWrite refused;
 
         Writer(Sender sender, Schedule.Writes writes) {
             this.sender = sender;
@@ -137,7 +137,7 @@ final class Writers {
             long start = stage.clock().now();
             int sent = 0;
             while (sent < BURST && writer.due() <= dueBy) {
-                Write write = writer.refused != null ? writer.refused : writer.writes.next();
+                BenchWrite write = writer.refused != null ? writer.refused : writer.writes.next();
                 if (!writer.sender.send(write, new Sent(write, fingerprints.content(write), start))) {
                     writer.refused = write;
                     break;
@@ -187,7 +187,7 @@ final class Writers {
         private final long floor;
         private final long sentAt;
 
-        Sent(Write write, long content, long sentAt) {
+        Sent(BenchWrite write, long content, long sentAt) {
             this.table = write.table();
             this.log = logs.of(write.table(), write.partition());
             this.due = write.due();

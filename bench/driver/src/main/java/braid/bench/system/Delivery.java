@@ -8,7 +8,7 @@ public final class Delivery {
     public byte[] keyArray = {};
     public int keyOffset;
     public int keyLength;
-    /** Holds what {@link Write#body()} did. */
+    /** Holds what {@link BenchWrite#body()} did. */
     public byte[] bodyArray = {};
 
     public int bodyOffset;

@@ -1,6 +1,6 @@
 package braid.bench.system;
 
-import braid.bench.workload.Event;
+import braid.bench.workload.WorkloadEvent;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -15,7 +15,7 @@ public interface Processes {
     Optional<String> findCrash();
 
     /** Does a step to a node, and returns when it is done. */
-    void apply(Event.Step step, int node);
+    void apply(WorkloadEvent.Step step, int node);
 
     /** Sends SIGSTOP, or SIGCONT. */
     void setPaused(int node, boolean paused);

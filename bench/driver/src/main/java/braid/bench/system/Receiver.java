@@ -8,7 +8,7 @@ public interface Receiver {
     int RETRY_MILLIS = 10;
 
     /** Processes a batch. Returns false if the worker is slow and left some, which must be offered before any other. */
-    boolean take(Batch batch);
+    boolean take(DeliveredBatch batch);
 
     /** The system refused the cursor of a stream, which has held these logs, as expired. */
     void onExpired(IntPredicate logs);

@@ -11,5 +11,5 @@ public interface Sender {
     }
 
     /** Hands over a write, or returns false if the client has no room for it yet. */
-    boolean send(Write write, Receipt receipt);
+    boolean send(BenchWrite write, Receipt receipt);
 }

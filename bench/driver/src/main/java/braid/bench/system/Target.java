@@ -1,7 +1,7 @@
 package braid.bench.system;
 
-import braid.bench.workload.Event;
 import braid.bench.workload.Workload.TeamSet;
+import braid.bench.workload.WorkloadEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,12 +55,12 @@ public interface Target extends AutoCloseable {
     }
 
     /** Cuts these nodes off, or makes them slow. Returns when that has begun. */
-    default void inflict(List<Integer> nodes, Event.Switched fault) {
+    default void inflict(List<Integer> nodes, WorkloadEvent.Switched fault) {
         throw new UnsupportedOperationException("cuts and slow nodes");
     }
 
     /** Moves partitions between streams. This and the calls below return when done, and throw if refused. */
-    default void move(Event.Move move) {
+    default void move(WorkloadEvent.Move move) {
         throw new UnsupportedOperationException("move");
     }
 

@@ -17,7 +17,7 @@ public record Workload(
         boolean flood,
         List<Load> loads,
         List<TeamSet> teams,
-        List<Event> events) {
+        List<WorkloadEvent> events) {
 
     /** How long after the end of measurement every team must have everything. */
     public static final double GRACE_SECONDS = 60;
@@ -58,11 +58,11 @@ public record Workload(
 
     /** Returns whether partitions move between the main feed's streams. */
     public boolean reshuffles() {
-        return has(Event.Move.class) || has(Event.SetStreams.class);
+        return has(WorkloadEvent.Move.class) || has(WorkloadEvent.SetStreams.class);
     }
 
-    public boolean has(Class<? extends Event.Action> action) {
-        return events.stream().map(Event::action).anyMatch(action::isInstance);
+    public boolean has(Class<? extends WorkloadEvent.Action> action) {
+        return events.stream().map(WorkloadEvent::action).anyMatch(action::isInstance);
     }
 
     /** Returns whether a change can grow older than the retention before the run ends. */

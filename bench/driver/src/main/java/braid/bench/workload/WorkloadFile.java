@@ -45,7 +45,7 @@ public final class WorkloadFile {
     private final double warmup;
     private final double measure;
 
-    private WorkloadFile(Fields top) {
+    private WorkloadFile(WorkloadFields top) {
         tables = top.get("tables").object(WorkloadFile::tables);
         streams = top.get("streams").whole(1, Limits.STREAMS);
         warmup = top.get("warmup_s").number(0, MAX_SECONDS - 1);
@@ -74,7 +74,7 @@ public final class WorkloadFile {
                 object.set(parts[0], tree(parts[1].getBytes(UTF_8), "The value for " + parts[0]));
             }
         }
-        return new Fields(root, "").object(top -> new WorkloadFile(top).workload(top));
+        return new WorkloadFields(root, "").object(top -> new WorkloadFile(top).workload(top));
     }
 
     private static JsonNode tree(byte[] json, String what) {
@@ -104,7 +104,7 @@ public final class WorkloadFile {
         }
     }
 
-    private Workload workload(Fields top) {
+    private Workload workload(WorkloadFields top) {
         Workload workload = new Workload(
                 top.has("about") ? top.get("about").text() : "",
                 top.get("seed").whole(),
@@ -126,20 +126,20 @@ public final class WorkloadFile {
         return workload;
     }
 
-    private static List<Table> tables(Fields in) {
+    private static List<Table> tables(WorkloadFields in) {
         in.require(!in.names().isEmpty(), "must name a table");
         return in.names().stream()
                 .map(name -> new Table(name, in.get(name).whole(1, Limits.PARTITIONS)))
                 .toList();
     }
 
-    private int table(Fields name) {
+    private int table(WorkloadFields name) {
         List<String> names = tables.stream().map(Table::name).toList();
         name.require(names.contains(name.text()), "must be one of the tables " + names);
         return names.indexOf(name.text());
     }
 
-    private Load load(Fields in) {
+    private Load load(WorkloadFields in) {
         int table = table(in.get("table"));
         int partitions = tables.get(table).partitions();
         boolean sweep = in.flag("sweep");
@@ -167,7 +167,7 @@ public final class WorkloadFile {
                                 size.get("max").whole(MIN_VALUE_BYTES, Limits.VALUE_BYTES))));
     }
 
-    private TeamSet teamSet(Fields in) {
+    private TeamSet teamSet(WorkloadFields in) {
         Feed main = new Feed(IntStream.range(0, tables.size()).boxed().toList(), streams, true);
         double every = in.number("reconnect_every_s", 0.01, MAX_SECONDS, 0);
         double gap = in.number("reconnect_gap_s", 0, MAX_SECONDS, 0);
@@ -186,7 +186,7 @@ public final class WorkloadFile {
                 rewind);
     }
 
-    private Feed feed(Fields in) {
+    private Feed feed(WorkloadFields in) {
         List<Integer> own = in.get("tables").list(this::table);
         in.get("tables")
                 .require(
@@ -194,50 +194,50 @@ public final class WorkloadFile {
         return new Feed(own, in.get("streams").whole(1, Limits.STREAMS), false);
     }
 
-    private Event event(Fields in) {
+    private WorkloadEvent event(WorkloadFields in) {
         String name = in.get("do").text();
-        return new Event(in.get("at_s").number(-warmup, measure), name, action(name, in));
+        return new WorkloadEvent(in.get("at_s").number(-warmup, measure), name, action(name, in));
     }
 
-    private static Event.Action action(String name, Fields in) {
+    private static WorkloadEvent.Action action(String name, WorkloadFields in) {
         return switch (name) {
             case "kill", "restart", "wipe_disk", "copy_disk", "restore_disk" ->
-                new Event.OnNodes(Event.Step.valueOf(name.toUpperCase(Locale.ROOT)), nodes(in));
-            case "pause" -> new Event.Pause(nodes(in), in.get("for_s").number(0, MAX_SECONDS));
+                new WorkloadEvent.OnNodes(WorkloadEvent.Step.valueOf(name.toUpperCase(Locale.ROOT)), nodes(in));
+            case "pause" -> new WorkloadEvent.Pause(nodes(in), in.get("for_s").number(0, MAX_SECONDS));
             case "stutter" ->
-                new Event.Stutter(
+                new WorkloadEvent.Stutter(
                         nodes(in),
                         in.get("for_s").number(0, MAX_SECONDS),
                         in.get("pause_ms").number(1, MAX_MILLIS) / 1000,
                         in.get("every_ms").number(1, MAX_MILLIS) / 1000);
             case "cut" ->
-                new Event.Cut(
+                new WorkloadEvent.Cut(
                         nodes(in),
                         in.get("for_s").number(0, MAX_SECONDS),
                         in.flag("clients"),
-                        in.has("direction") ? direction(in.get("direction")) : Event.Direction.BOTH,
+                        in.has("direction") ? direction(in.get("direction")) : WorkloadEvent.Direction.BOTH,
                         in.has("spared") ? in.get("spared").list(node -> node.whole(0, MAX_NODES - 1)) : List.of());
             case "slow_link" ->
-                new Event.SlowLink(
+                new WorkloadEvent.SlowLink(
                         nodes(in),
                         in.get("for_s").number(0, MAX_SECONDS),
                         in.number("delay_ms", 0, MAX_MILLIS, 0),
                         in.number("loss_share", 0, 1, 0),
                         in.number("megabits", 0.01, 1e6, 0));
             case "slow_disk" ->
-                new Event.SlowDisk(
+                new WorkloadEvent.SlowDisk(
                         nodes(in),
                         in.get("for_s").number(0, MAX_SECONDS),
                         in.number("sync_ms", 0, MAX_MILLIS, 0),
                         in.number("mebibytes", 0.01, 1e6, 0));
             case "move" ->
-                new Event.Move(
+                new WorkloadEvent.Move(
                         in.get("from").whole(0, Limits.STREAMS - 1),
                         in.get("to").whole(0, Limits.STREAMS - 1),
                         in.get("share").number(1e-6, 1));
-            case "set_streams" -> new Event.SetStreams(in.get("streams").whole(1, Limits.STREAMS));
-            case "add_nodes" -> new Event.AddNodes(in.get("count").whole(1, MAX_NODES));
-            case "remove_nodes" -> new Event.RemoveNodes(nodes(in));
+            case "set_streams" -> new WorkloadEvent.SetStreams(in.get("streams").whole(1, Limits.STREAMS));
+            case "add_nodes" -> new WorkloadEvent.AddNodes(in.get("count").whole(1, MAX_NODES));
+            case "remove_nodes" -> new WorkloadEvent.RemoveNodes(nodes(in));
             default ->
                 throw invalid("The workload has an event \"" + name
                         + "\". The events are kill, restart, pause, stutter, cut, "
@@ -246,24 +246,24 @@ public final class WorkloadFile {
         };
     }
 
-    private static Event.Nodes nodes(Fields event) {
-        Fields in = event.get("nodes");
+    private static WorkloadEvent.Nodes nodes(WorkloadFields event) {
+        WorkloadFields in = event.get("nodes");
         if (!in.isText()) {
             List<Integer> listed = in.list(node -> node.whole(0, MAX_NODES));
             in.require(listed.stream().distinct().count() == listed.size(), "must list each node once");
-            return new Event.Nodes(Event.Choice.LISTED, listed);
+            return new WorkloadEvent.Nodes(WorkloadEvent.Choice.LISTED, listed);
         }
         in.require(
                 List.of("busiest", "down").contains(in.text()), "must be a list of numbers, \"busiest\" or \"down\"");
-        return new Event.Nodes(Event.Choice.valueOf(in.text().toUpperCase(Locale.ROOT)), List.of());
+        return new WorkloadEvent.Nodes(WorkloadEvent.Choice.valueOf(in.text().toUpperCase(Locale.ROOT)), List.of());
     }
 
     static BraidException invalid(String message) {
         return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
     }
 
-    private static Event.Direction direction(Fields in) {
+    private static WorkloadEvent.Direction direction(WorkloadFields in) {
         in.require(List.of("both", "in", "out").contains(in.text()), "must be both, in or out");
-        return Event.Direction.valueOf(in.text().toUpperCase(Locale.ROOT));
+        return WorkloadEvent.Direction.valueOf(in.text().toUpperCase(Locale.ROOT));
     }
 }

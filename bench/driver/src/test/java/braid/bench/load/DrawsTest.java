@@ -36,7 +36,7 @@ class DrawsTest {
 
     @Test
     void everyFieldOfAValueIsUniformOverItsRange() {
-        String text = new String(new Values().body(1_234_567_890_054_321L, 8 << 20, random), US_ASCII);
+        String text = new String(new ValueGenerator().body(1_234_567_890_054_321L, 8 << 20, random), US_ASCII);
         List<MatchResult> all = FIELDS.matcher(text).results().toList();
 
         assertThat(FIELDS.matcher(text).replaceAll(""))

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import braid.bench.system.Write;
+import braid.bench.system.BenchWrite;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
@@ -23,11 +23,13 @@ class ScheduleTest {
 
     @Test
     void aLoadHasItsRateSkewDeletesAndSizes() {
-        List<Write> writes = draw(SKEWED);
-        List<Long> byPartition = writes.stream().collect(groupingBy(Write::partition, counting())).values().stream()
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        List<Write> puts = writes.stream().filter(write -> !write.isDelete()).toList();
+        List<BenchWrite> writes = draw(SKEWED);
+        List<Long> byPartition =
+                writes.stream().collect(groupingBy(BenchWrite::partition, counting())).values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .toList();
+        List<BenchWrite> puts =
+                writes.stream().filter(write -> !write.isDelete()).toList();
 
         assertThat(writes.size()).isCloseTo(50_000, withinPercentage(2));
         assertThat(writes).allMatch(write -> write.due() >= -1_000_000 && write.due() < 4_000_000);
@@ -41,12 +43,13 @@ class ScheduleTest {
     @Test
     void keysFallInTheirPartitionsAndBodiesTellWhenTheyWereDue() {
         Table table = new Table(7, "t", 500, Keys.DELIMITER, 12);
-        List<Write> writes = draw(SKEWED);
+        List<BenchWrite> writes = draw(SKEWED);
 
         assertThat(writes).allSatisfy(write -> {
             assertThat(write.key().length).isBetween(16, 32);
             assertThat(table.partitionOf(Bytes.of(write.key()))).isEqualTo(write.partition());
-            assertThat(Values.dueOf(write.body(), 0, write.body().length)).isEqualTo(write.due() + 1_000_000);
+            assertThat(ValueGenerator.dueOf(write.body(), 0, write.body().length))
+                    .isEqualTo(write.due() + 1_000_000);
         });
         assertThat(writes.stream()
                         .map(write -> new String(write.body(), 0, 22, UTF_8))
@@ -64,20 +67,21 @@ class ScheduleTest {
 
     @Test
     void churnKeepsFewPartitionsBusyAtOnceButManyOverTime() {
-        List<Write> writes = draw("\"rate\": 10000, \"busy\": 20, \"churn_per_s\": 10, \"keys\": 1");
+        List<BenchWrite> writes = draw("\"rate\": 10000, \"busy\": 20, \"churn_per_s\": 10, \"keys\": 1");
 
         assertThat(writes.stream()
                         .filter(write -> write.due() >= 0 && write.due() < 100_000)
-                        .map(Write::partition)
+                        .map(BenchWrite::partition)
                         .distinct())
                 .hasSize(20);
-        assertThat(writes.stream().map(Write::partition).distinct().count()).isBetween(60L, 70L);
+        assertThat(writes.stream().map(BenchWrite::partition).distinct().count())
+                .isBetween(60L, 70L);
     }
 
     @Test
     void aSweepVisitsEveryPartitionInTurn() {
-        List<Write> writes = draw("\"rate\": 200, \"sweep\": true, \"keys\": 1");
-        List<Integer> partitions = writes.stream().map(Write::partition).toList();
+        List<BenchWrite> writes = draw("\"rate\": 200, \"sweep\": true, \"keys\": 1");
+        List<Integer> partitions = writes.stream().map(BenchWrite::partition).toList();
 
         assertThat(writes).hasSize(1000);
         assertThat(writes.get(1).due() - writes.get(0).due()).isEqualTo(5000);
@@ -91,20 +95,20 @@ class ScheduleTest {
                 .isEqualTo(draw(SKEWED).subList(0, 500));
     }
 
-    private static List<Write> draw(String load) {
+    private static List<BenchWrite> draw(String load) {
         String file = """
                 {"seed": 1, "nodes": 1, "streams": 1, "tables": {"t": 500}, "warmup_s": 1, "measure_s": 4, "writers": 5,
                  "loads": [{"table": "t", %s, "value_bytes": {"mean": 250, "sigma": 0.7, "max": 8192}}], "teams": []}
                 """.formatted(load);
         Workload workload = WorkloadFile.parse(file.getBytes(UTF_8), Overrides.NONE);
         Schedule schedule = new Schedule(workload);
-        List<Write> all = new ArrayList<>();
+        List<BenchWrite> all = new ArrayList<>();
         for (int writer = 0; writer < workload.writers(); writer++) {
             for (Schedule.Writes writes = schedule.of(writer); writes.due() != Schedule.NEVER; ) {
                 all.add(writes.next());
             }
         }
-        all.sort(Comparator.comparingLong(Write::due));
+        all.sort(Comparator.comparingLong(BenchWrite::due));
         return all;
     }
 }

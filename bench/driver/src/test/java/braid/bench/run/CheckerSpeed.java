@@ -5,14 +5,14 @@ import braid.bench.crew.Crew;
 import braid.bench.load.Schedule;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Assignment;
-import braid.bench.system.Batch;
+import braid.bench.system.BenchWrite;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
@@ -79,17 +79,17 @@ final class CheckerSpeed implements Target, Logs {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    private final class Page implements Batch {
+    private final class Page implements DeliveredBatch {
         private final List<Delivery> changes = new ArrayList<>();
         private int next;
 
-        Page(List<Write> writes, long[] sequences) {
+        Page(List<BenchWrite> writes, long[] sequences) {
             writes.sort(Comparator.comparingInt(write -> of(write.table(), write.partition())));
             ByteWriter bytes = new ByteWriter();
             writes.forEach(write -> List.of(write.key(), write.body()).forEach(part -> bytes.writeRaw(Bytes.of(part))));
             byte[] array = bytes.toArray();
             int at = 0;
-            for (Write write : writes) {
+            for (BenchWrite write : writes) {
                 Delivery change = new Delivery();
                 change.log = of(write.table(), write.partition());
                 change.sequence = ++sequences[change.log];

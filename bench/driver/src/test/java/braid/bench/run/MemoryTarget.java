@@ -1,16 +1,16 @@
 package braid.bench.run;
 
 import braid.bench.system.Assignment;
-import braid.bench.system.Batch;
+import braid.bench.system.BenchWrite;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
-import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
+import braid.bench.workload.WorkloadEvent;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.nio.ByteBuffer;
@@ -77,7 +77,7 @@ final class MemoryTarget implements Target, Logs {
         return this::save;
     }
 
-    private synchronized boolean save(Write write, Sender.Receipt receipt) {
+    private synchronized boolean save(BenchWrite write, Sender.Receipt receipt) {
         if (write.due() > 0 && refusalsLeft > 0) {
             refusalsLeft--;
             return false;
@@ -105,7 +105,7 @@ final class MemoryTarget implements Target, Logs {
         return () -> polling.cancel(false);
     }
 
-    private final class StreamBatch implements Batch {
+    private final class StreamBatch implements DeliveredBatch {
         private final int stream;
         private List<Change> changes = List.of();
         private int index;
@@ -168,7 +168,7 @@ final class MemoryTarget implements Target, Logs {
     }
 
     @Override
-    public synchronized void move(Event.Move move) {
+    public synchronized void move(WorkloadEvent.Move move) {
         if (!moveWasRefused) {
             moveWasRefused = true;
             throw new BraidException(ErrorCode.BUSY, "Not yet.");

@@ -3,7 +3,7 @@ package braid.bench.kafka;
 import static java.util.Objects.requireNonNull;
 
 import braid.bench.system.Processes;
-import braid.bench.workload.Event;
+import braid.bench.workload.WorkloadEvent;
 import braid.local.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,7 +54,7 @@ final class Brokers implements Processes, AutoCloseable {
                 throw new IOException("Could not format a broker: " + Files.readString(log(formatting.getKey())));
             }
         }
-        IntStream.range(0, count).forEach(node -> apply(Event.Step.RESTART, node));
+        IntStream.range(0, count).forEach(node -> apply(WorkloadEvent.Step.RESTART, node));
     }
 
     String servers() {
@@ -83,7 +83,7 @@ final class Brokers implements Processes, AutoCloseable {
     }
 
     @Override
-    public void apply(Event.Step step, int node) {
+    public void apply(WorkloadEvent.Step step, int node) {
         switch (step) {
             case KILL ->
                 Optional.ofNullable(running.remove(node))

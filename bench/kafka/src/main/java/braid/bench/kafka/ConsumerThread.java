@@ -1,11 +1,11 @@
 package braid.bench.kafka;
 
 import braid.bench.system.Assignment;
-import braid.bench.system.Batch;
+import braid.bench.system.BenchWrite;
+import braid.bench.system.DeliveredBatch;
 import braid.bench.system.Delivery;
 import braid.bench.system.Receiver;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +88,7 @@ final class ConsumerThread implements Target.Reading {
         }
     }
 
-    private final class Records implements Batch {
+    private final class Records implements DeliveredBatch {
         private final int partition;
         private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> records;
         private int taken;
@@ -115,7 +115,7 @@ final class ConsumerThread implements Target.Reading {
             window.isDelete = body == null;
             if (body == null) {
                 body = ByteBuffer.wrap(
-                        record.headers().lastHeader(Write.ID_HEADER).value());
+                        record.headers().lastHeader(BenchWrite.ID_HEADER).value());
             }
             window.setKey(key.array(), key.arrayOffset() + key.position(), key.remaining());
             window.setBody(body.array(), body.arrayOffset() + body.position(), body.remaining());

@@ -2,8 +2,8 @@ package braid.bench.kafka;
 
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
+import braid.bench.run.BenchRun;
 import braid.bench.run.Report;
-import braid.bench.run.Run;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;
 import braid.model.BraidException;
@@ -97,13 +97,13 @@ public final class KafkaBench implements Callable<Integer> {
                     new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
                     FrontendTarget target = new FrontendTarget(workload, frontend, nodes, tuning)) {
-                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
+                return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
         try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
             brokers.start();
             try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {
-                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
+                return BenchRun.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
     }

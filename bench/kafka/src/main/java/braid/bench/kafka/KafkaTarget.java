@@ -6,8 +6,8 @@ import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
+import braid.bench.workload.WorkloadEvent;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.time.Duration;
@@ -48,7 +48,7 @@ final class KafkaTarget implements Target, Logs {
     static void validate(Workload workload) {
         require(workload.nodes() >= REPLICAS, "fewer than " + REPLICAS + " nodes");
         workload.teams().forEach(set -> require(set.feed().isMain(), "a team with a feed of its own"));
-        for (Event event : workload.events()) {
+        for (WorkloadEvent event : workload.events()) {
             require(List.of("kill", "restart", "pause").contains(event.name()), "the event " + event.name());
         }
     }

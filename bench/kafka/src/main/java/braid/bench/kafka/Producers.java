@@ -1,6 +1,6 @@
 package braid.bench.kafka;
 
-import braid.bench.system.Write;
+import braid.bench.system.BenchWrite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +26,10 @@ final class Producers implements AutoCloseable {
     }
 
     /** Returns a write as a record. Without a partition, the producer chooses one. */
-    static ProducerRecord<byte[], byte[]> recordOf(Write write, String topic, @Nullable Integer partition) {
+    static ProducerRecord<byte[], byte[]> recordOf(BenchWrite write, String topic, @Nullable Integer partition) {
         var record = new ProducerRecord<>(topic, partition, write.key(), write.isDelete() ? null : write.body());
         if (write.isDelete()) {
-            record.headers().add(Write.ID_HEADER, write.body());
+            record.headers().add(BenchWrite.ID_HEADER, write.body());
         }
         return record;
     }

@@ -2,9 +2,9 @@ package braid.bench.kafka;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import braid.bench.system.BenchWrite;
 import braid.bench.system.Logs;
 import braid.bench.system.Sender.Receipt;
-import braid.bench.system.Write;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
@@ -84,7 +84,7 @@ final class Tap {
         }
     }
 
-    Callback expect(Write write, Logs logs, Receipt receipt) {
+    Callback expect(BenchWrite write, Logs logs, Receipt receipt) {
         Expected expected = new Expected(receipt, logs, write.table());
         byBody.put(Bytes.of(write.body()), expected);
         return expected;

@@ -1,6 +1,6 @@
 package braid.audit.check;
 
-import braid.audit.check.History.Log;
+import braid.audit.check.RecordedHistory.Log;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Content;
@@ -20,7 +20,7 @@ import java.util.TreeMap;
 final class AnswerCheck {
     private static final String FORGOTTEN = "WRITER_FORGOTTEN";
 
-    private final History history;
+    private final RecordedHistory history;
     private final Verdict verdict;
     private final GivenUp givenUp;
     private final Log whole;
@@ -28,7 +28,7 @@ final class AnswerCheck {
     private final Set<String> toldWriters = new HashSet<>();
     private final Set<List<String>> sparedKeys = new HashSet<>();
 
-    AnswerCheck(History history, Verdict verdict) {
+    AnswerCheck(RecordedHistory history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         this.givenUp = history.givenUp;

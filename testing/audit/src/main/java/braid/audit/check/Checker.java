@@ -17,7 +17,7 @@ public final class Checker {
     private Checker() {}
 
     public static Verdict check(List<Event> events) {
-        History history = new History(events);
+        RecordedHistory history = new RecordedHistory(events);
         Verdict verdict = new Verdict();
         new WriteCheck(history, verdict).run();
         new AnswerCheck(history, verdict).run();
@@ -31,7 +31,7 @@ public final class Checker {
         return verdict;
     }
 
-    private static void checkIdleness(History history, Verdict verdict) {
+    private static void checkIdleness(RecordedHistory history, Verdict verdict) {
         Map<Integer, Counters> firstQuiet = new HashMap<>();
         for (Counters now : history.all(Counters.class)) {
             verdict.expect(Promise.IDLE, now.emptyPartitionReads() == 0, now::toString);
@@ -45,7 +45,7 @@ public final class Checker {
         }
     }
 
-    private static void checkFloods(History history, Verdict verdict) {
+    private static void checkFloods(RecordedHistory history, Verdict verdict) {
         List<Flooded> floods = history.all(Flooded.class);
         if (!floods.isEmpty()) {
             verdict.note("%,d more writes in floods"
@@ -75,7 +75,7 @@ public final class Checker {
         };
     }
 
-    private static void checkErrors(History history, Verdict verdict) {
+    private static void checkErrors(RecordedHistory history, Verdict verdict) {
         for (Refused refusal : history.all(Refused.class)) {
             verdict.expect(
                     Promise.RETRY_HINT, refusal.retryable() && refusal.retryAfterMillis() > 0, refusal::toString);

@@ -23,7 +23,7 @@ final class CursorCheck {
 
     private record Offset(Stream stream, long offset) {}
 
-    private final History history;
+    private final RecordedHistory history;
     private final Verdict verdict;
     private final Map<Stream, SortedMap<String, Place>> cursors = new HashMap<>();
     private final Map<Offset, Place> offsets = new HashMap<>();
@@ -35,7 +35,7 @@ final class CursorCheck {
     /** That of the changes which were saved once the loss was over. */
     private final Map<Stream, Long> lastJumps = new HashMap<>();
 
-    CursorCheck(History history, Verdict verdict) {
+    CursorCheck(RecordedHistory history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
     }

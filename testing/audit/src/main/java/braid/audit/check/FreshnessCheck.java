@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Times each follower's deliveries from the write's acknowledgement, where the cluster was healthy around it. */
-record FreshnessCheck(History history, Verdict verdict) {
+record FreshnessCheck(RecordedHistory history, Verdict verdict) {
     private static final long LIMIT_MILLIS = 1_000;
     /** Lets a client finish the timeout, and the backlog, that a fault left it with. */
     private static final long HEALTHY_BEFORE_MILLIS = 5_000;

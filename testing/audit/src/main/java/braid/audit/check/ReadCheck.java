@@ -1,7 +1,7 @@
 package braid.audit.check;
 
-import braid.audit.check.History.Log;
 import braid.audit.check.Place.Standing;
+import braid.audit.check.RecordedHistory.Log;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Finished;
@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * span that was given up. It is then <em>astray</em>, and must be stopped before it gets anything newer.
  */
 final class ReadCheck {
-    private final History history;
+    private final RecordedHistory history;
     private final Verdict verdict;
     private final GivenUp givenUp;
     private final Log whole;
@@ -42,7 +42,7 @@ final class ReadCheck {
     /** The latest time so far, for the events that have none. */
     private long now;
 
-    ReadCheck(History history, Verdict verdict) {
+    ReadCheck(RecordedHistory history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         this.givenUp = history.givenUp;

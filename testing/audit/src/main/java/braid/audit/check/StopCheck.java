@@ -1,6 +1,6 @@
 package braid.audit.check;
 
-import braid.audit.check.History.Log;
+import braid.audit.check.RecordedHistory.Log;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
@@ -11,7 +11,7 @@ import braid.audit.record.Event.Stream;
 import java.util.Map;
 
 /** Checks that a reader's final error has the cause that it names. */
-record StopCheck(History history, Verdict verdict) {
+record StopCheck(RecordedHistory history, Verdict verdict) {
     private static final long HEAD_START_MILLIS = 5_000;
     /** A group that resumes does so from its checkpoints, which may be this far behind what it has got. */
     private static final long CHECKPOINT_MILLIS = 5_000;

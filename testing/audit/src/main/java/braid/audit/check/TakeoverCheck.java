@@ -11,7 +11,7 @@ import java.util.List;
  * Checks that service goes on while a minority is out, which a cluster that merely waits for its return would fail.
  * Only the library is timed, since the other frontends' clients wait as long as their own timeouts say.
  */
-record TakeoverCheck(History history, Verdict verdict) {
+record TakeoverCheck(RecordedHistory history, Verdict verdict) {
     private static final long LIMIT_MILLIS = 3_000;
 
     void run() {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Checks the pages and commits of HTTP workers against those that were answered before they were asked for. */
-record WorkerCheck(History history, Verdict verdict) {
+record WorkerCheck(RecordedHistory history, Verdict verdict) {
     void run() {
         Map<Integer, List<Committed>> commits =
                 history.all(Committed.class).stream().collect(Collectors.groupingBy(Committed::stream));

@@ -1,6 +1,6 @@
 package braid.audit.check;
 
-import braid.audit.check.History.Log;
+import braid.audit.check.RecordedHistory.Log;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
@@ -18,11 +18,11 @@ final class WriteCheck {
     /** Nodes stamp a change with the end of a tick, and move their ticks to agree. */
     private static final long TICK_SLACK_MILLIS = 1_000;
 
-    private final History history;
+    private final RecordedHistory history;
     private final Verdict verdict;
     private final Log whole;
 
-    WriteCheck(History history, Verdict verdict) {
+    WriteCheck(RecordedHistory history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         this.whole = history.log(Stream.WHOLE);

@@ -1,7 +1,7 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Frontend;
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Frontend;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
@@ -26,9 +26,9 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
 
     /** Makes a new cluster's first table, so that those of two clusters agree in all but their cluster. */
     static Mark firstMarkIn(LocalCluster cluster) {
-        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
-            Probe.createTable(client, TABLE);
-            return Probe.save(client, TABLE, "first");
+        try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
+            FrontendProbe.createTable(client, TABLE);
+            return FrontendProbe.save(client, TABLE, "first");
         }
     }
 
@@ -36,8 +36,8 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
         Mark sound = firstMarkIn(cluster);
         Mark ofDroppedFeed;
         Mark ofOtherStream;
-        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
-            Probe.save(client, TABLE, "second");
+        try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
+            FrontendProbe.save(client, TABLE, "second");
             Admin admin = client.admin();
             client.await(admin.createFeed(FEED, List.of(TABLE), 2));
             ofDroppedFeed = new Mark(FEED, 0, startOf(client, 0), 0);
@@ -45,7 +45,7 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
             client.await(admin.createFeed(FEED, List.of(TABLE), 2));
             ofOtherStream = new Mark(FEED, 0, startOf(client, 1), 0);
         }
-        for (Probe probe : Probe.everywhereIn(cluster)) {
+        for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
             if (probe.frontend() == Frontend.KAFKA) {
                 continue;
             }
@@ -72,8 +72,9 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
         }
     }
 
-    private void expect(Probe probe, String what, Mark mark, String expected) throws IOException, InterruptedException {
+    private void expect(FrontendProbe probe, String what, Mark mark, String expected)
+            throws IOException, InterruptedException {
         String request = "%s from %s, %s".formatted(probe, what, mark);
-        recorder.add(new Probed(Subject.BAD_CURSOR, request, expected, probe.readAfter(mark, Login.to(cluster))));
+        recorder.add(new Probed(Subject.BAD_CURSOR, request, expected, probe.readAfter(mark, AuditLogin.to(cluster))));
     }
 }

@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Links.Direction;
+import braid.audit.drive.LinkRelay.Direction;
 import braid.audit.record.Event.Outage;
 import braid.client.BraidClient;
 import braid.local.LocalCluster;
@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Cuts that only some nodes can see, each around a shard's leader. All leave every shard a connected majority. */
-record Cuts(Scene scene, LocalCluster cluster, Links links, Random random) {
+record Cuts(Scene scene, LocalCluster cluster, LinkRelay links, Random random) {
     private static final int CUT_MILLIS = 5_000;
 
     private enum Kind {
@@ -30,7 +30,7 @@ record Cuts(Scene scene, LocalCluster cluster, Links links, Random random) {
     void causeAll() {
         List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
         Collections.shuffle(kinds, random);
-        try (BraidClient client = scene.connect(Run.PATIENCE)) {
+        try (BraidClient client = scene.connect(AuditRun.PATIENCE)) {
             for (Kind kind : kinds) {
                 List<ShardStatus> shards =
                         client.await(client.admin().awaitReady()).shards();

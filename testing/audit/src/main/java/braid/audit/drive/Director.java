@@ -2,7 +2,7 @@ package braid.audit.drive;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.audit.drive.Faults.Kind;
+import braid.audit.drive.ProcessFaults.Kind;
 import braid.audit.record.Event.Retained;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Recorder;
@@ -48,14 +48,14 @@ public final class Director {
     private final LocalCluster cluster;
     private final Hosts hosts;
     private final Scene scene;
-    private final Run run;
+    private final AuditRun run;
 
     private Director(Setup setup, LocalCluster cluster, Hosts hosts, Scene scene) {
         this.setup = setup;
         this.cluster = cluster;
         this.hosts = hosts;
         this.scene = scene;
-        this.run = new Run(scene);
+        this.run = new AuditRun(scene);
     }
 
     /** Records a scenario. Its clusters stay in the folder, stopped. */
@@ -70,7 +70,7 @@ public final class Director {
         Hosts hosts = new Hosts(folder);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), planOf(scenario, setup, hosts));
                 Recorder recorder = new Recorder(record)) {
-            Scene scene = sceneOf(recorder, scenario.seedFrom(setup.seed), Login.to(cluster), cluster.servers());
+            Scene scene = sceneOf(recorder, scenario.seedFrom(setup.seed), AuditLogin.to(cluster), cluster.servers());
             scene.allowClockError(Duration.ZERO);
             Director director = new Director(setup, cluster, hosts, scene);
             try {
@@ -86,13 +86,13 @@ public final class Director {
     public static void watch(Setup setup, String servers, Duration faults, Path record)
             throws IOException, InterruptedException {
         try (Recorder recorder = new Recorder(record)) {
-            Scene scene = sceneOf(recorder, setup.seed, Login.from(System.getenv()), servers);
+            Scene scene = sceneOf(recorder, setup.seed, AuditLogin.from(System.getenv()), servers);
             scene.allowClockError(OUTSIDE_CLOCK_ERROR);
-            Run run = new Run(scene);
+            AuditRun run = new AuditRun(scene);
             startAll(run, setup.load);
             scene.step("ready for " + faults.toSeconds() + " s of faults");
             Scene.sleep(faults.toMillis());
-            run.finish(Run.HEALTHY_MILLIS);
+            run.finish(AuditRun.HEALTHY_MILLIS);
         }
     }
 
@@ -118,8 +118,8 @@ public final class Director {
                 .withSettings(settings);
     }
 
-    private static Scene sceneOf(Recorder recorder, long seed, Login login, String servers) {
-        try (BraidClient client = login.connect(servers, Run.PATIENCE)) {
+    private static Scene sceneOf(Recorder recorder, long seed, AuditLogin login, String servers) {
+        try (BraidClient client = login.connect(servers, AuditRun.PATIENCE)) {
             return new Scene(
                     recorder,
                     seed,
@@ -128,13 +128,13 @@ public final class Director {
         }
     }
 
-    private static void startAll(Run run, int load) throws IOException, InterruptedException {
+    private static void startAll(AuditRun run, int load) throws IOException, InterruptedException {
         run.define();
         run.startStockClients(Role.EXACT);
         run.startLibraryClients(Role.FOLLOWER);
         run.startHttpTeams();
         run.startSteadyFlood(load);
-        Scene.sleep(Run.HEALTHY_MILLIS);
+        Scene.sleep(AuditRun.HEALTHY_MILLIS);
     }
 
     private void play(Scenario scenario) throws IOException, InterruptedException {
@@ -142,20 +142,22 @@ public final class Director {
             case FAULTS -> {
                 startAll(run, setup.load);
                 run.perform("faults", random -> faults(random).causeAll());
-                run.finish(Run.HEALTHY_MILLIS);
+                run.finish(AuditRun.HEALTHY_MILLIS);
             }
             case CUTS -> cut();
-            case ABSENT -> cause(random -> new Absences(scene, cluster, faults(random), random).causeAll());
+            case ABSENT -> cause(random -> new AbsenceScenario(scene, cluster, faults(random), random).causeAll());
             case SLOW -> cause(random -> new Slowdowns(scene, cluster, faults(random), random).causeAll());
             case HEAVY ->
-                flood(run::startHeavyFlood, random -> new KeptSegments(scene, cluster, faults(random)).causeAll());
+                flood(
+                        run::startHeavyFlood,
+                        random -> new KeptSegmentsScenario(scene, cluster, faults(random)).causeAll());
             case BROAD -> flood(run::startBroadFlood, random -> causeAroundRetention(faults(random)));
             case RETENTION -> trim();
-            case RECOVERY -> lose(Losses::recoverFromFollower);
-            case DEPOSED -> lose(Losses::recoverFromDeposedLeader);
-            case WHOLESALE -> lose(Losses::recoverAllAtOnce);
-            case BLACKOUT -> lose(Losses::recoverAfterBlackout);
-            case RESTORE -> lose(Losses::restore);
+            case RECOVERY -> lose(LossScenarios::recoverFromFollower);
+            case DEPOSED -> lose(LossScenarios::recoverFromDeposedLeader);
+            case WHOLESALE -> lose(LossScenarios::recoverAllAtOnce);
+            case BLACKOUT -> lose(LossScenarios::recoverAfterBlackout);
+            case RESTORE -> lose(LossScenarios::restore);
             case UPGRADE -> upgrade();
             case PROBES -> throw new IllegalArgumentException("The probes start their own clusters.");
         }
@@ -173,17 +175,17 @@ public final class Director {
         run.startLibraryClients(Role.FOLLOWER);
         run.startHttpTeams();
         startFlood.run();
-        Scene.sleep(Run.HEALTHY_MILLIS);
+        Scene.sleep(AuditRun.HEALTHY_MILLIS);
         run.perform("faults", faults);
         run.finish(BRIEFLY_MILLIS);
     }
 
     /** Below the rate at which segments are kept, no file shows when the first history has expired. */
-    private void causeAroundRetention(Faults faults) throws IOException {
+    private void causeAroundRetention(ProcessFaults faults) throws IOException {
         long expiry = scene.now() + HEAVY_RETENTION.toMillis();
-        faults.causeEach(KeptSegments.BEFORE_TRIMMING);
+        faults.causeEach(KeptSegmentsScenario.BEFORE_TRIMMING);
         Scene.sleep(expiry - scene.now());
-        faults.causeEach(KeptSegments.WHILE_TRIMMING);
+        faults.causeEach(KeptSegmentsScenario.WHILE_TRIMMING);
     }
 
     private void defineWithRetention(Duration retention) throws IOException, InterruptedException {
@@ -194,7 +196,7 @@ public final class Director {
     }
 
     private void cut() throws IOException, InterruptedException {
-        try (Links links = Links.between(cluster, hosts)) {
+        try (LinkRelay links = LinkRelay.between(cluster, hosts)) {
             startAll(run, setup.load);
             run.perform("cuts", random -> new Cuts(scene, cluster, links, random).causeAll());
             run.finish(0);
@@ -213,16 +215,17 @@ public final class Director {
     }
 
     /** A loss may take a resize with it, so every stream is made first. It may take a group's checkpoints too. */
-    private void lose(ToLongFunction<Losses> loss) throws IOException, InterruptedException {
+    private void lose(ToLongFunction<LossScenarios> loss) throws IOException, InterruptedException {
         run.define();
         run.resize(Scene.MOST_STREAMS);
         startWithBallast(Role.GROUP);
         Scene.sleep(BRIEFLY_MILLIS);
         run.perform(
                 "loss",
-                random -> run.resumeAround(loss.applyAsLong(new Losses(scene, cluster, faults(random), random))));
+                random ->
+                        run.resumeAround(loss.applyAsLong(new LossScenarios(scene, cluster, faults(random), random))));
         run.startReadersAgain();
-        run.finish(Run.HEALTHY_MILLIS);
+        run.finish(AuditRun.HEALTHY_MILLIS);
     }
 
     private void startWithBallast(Role ofHttpGroup) {
@@ -248,7 +251,7 @@ public final class Director {
         run.finish(BRIEFLY_MILLIS);
     }
 
-    private Faults faults(Random random) {
-        return new Faults(scene, cluster, hosts, random);
+    private ProcessFaults faults(Random random) {
+        return new ProcessFaults(scene, cluster, hosts, random);
     }
 }

@@ -37,7 +37,7 @@ final class Flood {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private interface Reading {
-        void into(Tally tally, BooleanSupplier more, Random random) throws Exception;
+        void into(KeyOrderChecksum tally, BooleanSupplier more, Random random) throws Exception;
     }
 
     private final Scene scene;
@@ -163,7 +163,7 @@ final class Flood {
     private void write(LongPredicate another, Random random) {
         List<BraidClient> clients =
                 Stream.generate(scene::connect).limit(WRITERS).toList();
-        Tally tally = new Tally();
+        KeyOrderChecksum tally = new KeyOrderChecksum();
         while (another.test(tally.changes())) {
             int key = random.nextInt(KEYS);
             String value = anyValue(random, randomBytes);
@@ -183,7 +183,7 @@ final class Flood {
 
     private void spawnReader(String name, Reading reading) {
         threads.add(scene.spawn(table + "-" + name, random -> {
-            Tally tally = new Tally();
+            KeyOrderChecksum tally = new KeyOrderChecksum();
             reading.into(tally, () -> tally.changes() < total, random);
             scene.recorder.add(new Tallied(table, name, tally.changes(), tally.digest()));
         }));

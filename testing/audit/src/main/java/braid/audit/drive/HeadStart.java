@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
@@ -35,18 +35,18 @@ final class HeadStart {
     }
 
     void run() throws IOException, InterruptedException {
-        Login login = Login.to(cluster);
+        AuditLogin login = AuditLogin.to(cluster);
         ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
-        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+        try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
-            List<Probe> probes = Probe.everywhereIn(cluster);
+            List<FrontendProbe> probes = FrontendProbe.everywhereIn(cluster);
             Mark beginning = probes.get(0).earliest(TABLE, login);
             var unused = writer.scheduleWithFixedDelay(() -> write(client), 0, 50, TimeUnit.MILLISECONDS);
-            Scene.await(Duration.ofMinutes(1), () -> Retention.hasExpired(client, beginning));
+            Scene.await(Duration.ofMinutes(1), () -> RetentionScenario.hasExpired(client, beginning));
             Mark first = probes.get(0).earliest(TABLE, login);
-            for (Probe probe : probes) {
+            for (FrontendProbe probe : probes) {
                 Mark mark = probe.earliest(TABLE, login);
-                long keptSince = recorder.now() - Retention.TIME.toMillis() + TICK_SLACK_MILLIS;
+                long keptSince = recorder.now() - RetentionScenario.TIME.toMillis() + TICK_SLACK_MILLIS;
                 Scene.sleep(DELAY_MILLIS);
                 int sentBeforeRead = sentAt.size();
                 expect(probe + " from earliest", WHOLE, judge(probe.readAfter(mark, login), keptSince, sentBeforeRead));
@@ -54,7 +54,7 @@ final class HeadStart {
             // However many start there, they must not hold retention up.
             expect(
                     "the first start, at the end",
-                    Retention.EXPIRED,
+                    RetentionScenario.EXPIRED,
                     probes.get(0).readAfter(first, login));
         } finally {
             writer.shutdownNow();

@@ -94,7 +94,7 @@ final class HttpClients {
     }
 
     /** Reads a table from its start, while more is to come. */
-    void tally(String table, Tally tally, BooleanSupplier more, Random random)
+    void tally(String table, KeyOrderChecksum tally, BooleanSupplier more, Random random)
             throws IOException, InterruptedException {
         String cursor = "earliest";
         while (more.getAsBoolean()) {

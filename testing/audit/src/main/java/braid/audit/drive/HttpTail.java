@@ -61,7 +61,8 @@ final class HttpTail {
     }
 
     /** Reads a table from its start, while more is to come. */
-    static void tally(Scene scene, String table, Tally tally, BooleanSupplier more, Random random) throws IOException {
+    static void tally(Scene scene, String table, KeyOrderChecksum tally, BooleanSupplier more, Random random)
+            throws IOException {
         HttpTail tail = new HttpTail(scene, Format.LINES, table, 100_000, (object, cursor) -> {
             if (object.has("key")) {
                 tally.add(

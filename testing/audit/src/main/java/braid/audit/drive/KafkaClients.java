@@ -95,7 +95,7 @@ final class KafkaClients {
     }
 
     /** Reads a table from its start, while more is to come. */
-    void tally(String table, Tally tally, BooleanSupplier more) {
+    void tally(String table, KeyOrderChecksum tally, BooleanSupplier more) {
         try (var consumer = fromBeginning(table, table)) {
             while (more.getAsBoolean()) {
                 consumer.poll(NativeClients.POLL).forEach(record -> tally.add(record.key(), record.value()));
@@ -189,7 +189,7 @@ final class KafkaClients {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     }
 
-    static Map<String, Object> settings(Login login, String servers, String id) {
+    static Map<String, Object> settings(AuditLogin login, String servers, String id) {
         int timeout = (int) Scene.TIMEOUT.toMillis();
         Map<String, Object> settings = new HashMap<>(Map.of(
                 "bootstrap.servers", servers,

@@ -25,7 +25,7 @@ record KcatFlood(Recorder recorder, LocalCluster cluster) {
 
     void run(Random random) throws IOException, InterruptedException {
         Path file = cluster.folder().resolveSibling("kcat.txt");
-        Tally sent = new Tally();
+        KeyOrderChecksum sent = new KeyOrderChecksum();
         try (BufferedWriter lines = Files.newBufferedWriter(file)) {
             for (int i = 0; i < RECORDS; i++) {
                 String key = "key-" + random.nextInt(KEYS);
@@ -34,7 +34,7 @@ record KcatFlood(Recorder recorder, LocalCluster cluster) {
                 lines.write(key + ":" + value + "\n");
             }
         }
-        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
+        try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS));
             Process kcat = new ProcessBuilder(
                             "kcat",
@@ -56,8 +56,8 @@ record KcatFlood(Recorder recorder, LocalCluster cluster) {
                 kcat.destroy();
                 recorder.add(new Trouble(recorder.now(), TABLE, "did not deliver all of its records"));
             }
-            Tally saved = new Tally();
-            for (Change change : Probe.readAll(client, ReadOptions.feed(TABLE))) {
+            KeyOrderChecksum saved = new KeyOrderChecksum();
+            for (Change change : FrontendProbe.readAll(client, ReadOptions.feed(TABLE))) {
                 saved.add(change.keyText(), requireNonNull(change.valueText()));
             }
             recorder.add(new Flooded(TABLE, sent.changes(), sent.digest()));

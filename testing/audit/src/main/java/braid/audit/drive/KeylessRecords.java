@@ -29,8 +29,8 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
     private static final Pattern KCAT_REPORT = Pattern.compile("Message delivered .*offset (-?\\d+)");
 
     void run() throws IOException, InterruptedException {
-        Login login = Login.to(cluster);
-        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+        AuditLogin login = AuditLogin.to(cluster);
+        try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", Scene.FIRST_STREAMS));
             for (int partition = 0; partition < Scene.FIRST_STREAMS; partition++) {
                 expectNoOffsets("the Java client", writeWithJava(partition, login));
@@ -40,7 +40,7 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
                 List<String> sent = new ArrayList<>(values("java", partition));
                 sent.addAll(values("kcat", partition));
                 expect("Kafka reads partition " + partition, sent, readWithKafka(partition, login));
-                List<String> read = Probe.readAll(
+                List<String> read = FrontendProbe.readAll(
                                 client, ReadOptions.feed(TABLE).streams(partition))
                         .stream()
                         .map(change -> (change.hasKey() ? "keyed " : "") + change.valueText())
@@ -57,7 +57,7 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
     }
 
     /** Returns the offsets that were reported. */
-    private List<Long> writeWithJava(int partition, Login login) {
+    private List<Long> writeWithJava(int partition, AuditLogin login) {
         List<Long> offsets = new CopyOnWriteArrayList<>();
         try (var producer = new KafkaProducer<>(settings(login), new StringSerializer(), new StringSerializer())) {
             for (String value : values("java", partition)) {
@@ -72,7 +72,7 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
     }
 
     private List<Long> writeWithKcat(int partition) throws IOException, InterruptedException {
-        String timeout = "message.timeout.ms=" + Probe.TIMEOUT.toMillis();
+        String timeout = "message.timeout.ms=" + FrontendProbe.TIMEOUT.toMillis();
         Process kcat = new ProcessBuilder(
                         "kcat", "-b", cluster.kafkaAddress(0), "-Pvv", "-t", TABLE, "-p", "" + partition, "-X", timeout)
                 .redirectErrorStream(true)
@@ -89,14 +89,14 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
                 .toList();
     }
 
-    private List<String> readWithKafka(int number, Login login) {
+    private List<String> readWithKafka(int number, AuditLogin login) {
         TopicPartition partition = new TopicPartition(TABLE, number);
         List<String> values = new ArrayList<>();
         try (var consumer = KafkaClients.consumer(settings(login))) {
             consumer.assign(List.of(partition));
             consumer.seekToBeginning(List.of(partition));
             long end = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
-            Scene.await(Probe.TIMEOUT, () -> {
+            Scene.await(FrontendProbe.TIMEOUT, () -> {
                 consumer.poll(Duration.ofSeconds(1))
                         .forEach(record -> values.add((record.key() == null ? "" : "keyed ") + record.value()));
                 return consumer.position(partition) >= end;
@@ -105,7 +105,7 @@ record KeylessRecords(Recorder recorder, LocalCluster cluster) {
         return values;
     }
 
-    private Map<String, Object> settings(Login login) {
+    private Map<String, Object> settings(AuditLogin login) {
         return KafkaClients.settings(login, cluster.kafkaAddress(0), TABLE);
     }
 

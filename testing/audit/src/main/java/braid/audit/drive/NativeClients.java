@@ -169,7 +169,7 @@ final class NativeClients {
     }
 
     /** Reads until now if the options say so, and otherwise while more is to come. */
-    void tally(ReadOptions options, Tally tally, BooleanSupplier more) {
+    void tally(ReadOptions options, KeyOrderChecksum tally, BooleanSupplier more) {
         try (BraidClient client = scene.connect();
                 Reader reader = scene.retrying("tally", () -> client.reader(options))) {
             while (!reader.isFinished() && more.getAsBoolean()) {

@@ -1,7 +1,7 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Frontend;
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Frontend;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
@@ -37,10 +37,10 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
     private static final int KEPT_LAYOUTS = 3;
 
     void run() throws IOException, InterruptedException {
-        Login login = Login.to(cluster);
-        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+        AuditLogin login = AuditLogin.to(cluster);
+        try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             Admin admin = client.admin();
-            Probe.createTable(client, TABLE);
+            FrontendProbe.createTable(client, TABLE);
             client.await(admin.reshape(TABLE, new Shape.Resize(3)));
             Mark beforeMoves = latest(client, 1);
             Mark ofBystander = latest(client, 2);
@@ -51,7 +51,7 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
                 move(client, move % 2);
             }
             // Only a trimmed change shows that the layouts before it are old.
-            Mark ofWholeFeed = Probe.save(client, TABLE, "first");
+            Mark ofWholeFeed = FrontendProbe.save(client, TABLE, "first");
             Mark afterMoves = latest(client, 0);
             fillCatalog(client);
             Scene.await(Duration.ofMinutes(1), () -> layouts(client) <= KEPT_LAYOUTS);
@@ -60,13 +60,13 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
             restart();
             client.await(client.writer().put(TABLE, "second", ""));
             expect("a new group", "[second]", readAsGroup(client));
-            for (Probe probe : Probe.everywhereIn(cluster)) {
+            for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
                 expect(probe + " of the whole feed", "[second]", probe.readAfter(ofWholeFeed, login));
                 if (probe.frontend() != Frontend.KAFKA) {
                     expect(probe + " after the moves", "[second]", probe.readAfter(afterMoves, login));
                     expect(probe + " of a stream that took no part", "[]", probe.readAfter(ofBystander, login));
                     expect(probe + " of an idle stream, before moves", "[]", probe.readAfter(afterLastChange, login));
-                    expect(probe + " before the moves", Retention.EXPIRED, probe.readAfter(beforeMoves, login));
+                    expect(probe + " before the moves", RetentionScenario.EXPIRED, probe.readAfter(beforeMoves, login));
                 }
             }
         }

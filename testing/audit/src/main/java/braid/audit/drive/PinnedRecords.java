@@ -30,8 +30,8 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
     private static final int RECORDS_A_KILL = 20_000;
 
     void run() throws InterruptedException {
-        Login login = Login.to(cluster);
-        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+        AuditLogin login = AuditLogin.to(cluster);
+        try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createPinnedTable(TABLE, PARTITIONS));
             Map<Integer, Long> offsets = writeThroughKills(client, login);
             for (int number = 0; number < PARTITIONS; number++) {
@@ -53,7 +53,7 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
                 expect(
                         "the library reads pinned partition " + partition,
                         due,
-                        Probe.readAll(client, ReadOptions.feed(TABLE).streams(partition)).stream()
+                        FrontendProbe.readAll(client, ReadOptions.feed(TABLE).streams(partition)).stream()
                                 .map(change -> change.valueText() + " at " + (change.sequence() - 1))
                                 .toList());
             }
@@ -61,7 +61,7 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
     }
 
     /** Returns the offset that was reported for each value. */
-    private Map<Integer, Long> writeThroughKills(BraidClient client, Login login) throws InterruptedException {
+    private Map<Integer, Long> writeThroughKills(BraidClient client, AuditLogin login) throws InterruptedException {
         Map<Integer, Long> offsets = new ConcurrentHashMap<>();
         Map<String, Object> settings = new HashMap<>(settings(login));
         settings.put("batch.size", 500); // Then many batches are under way at each kill.
@@ -80,21 +80,21 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
                 producer.flush();
                 cluster.start(node);
                 Scene.await(
-                        Probe.TIMEOUT,
+                        FrontendProbe.TIMEOUT,
                         () -> client.await(client.admin().status()).healthy());
             }
         }
         return offsets;
     }
 
-    private List<String> readWithKafka(int number, Login login) {
+    private List<String> readWithKafka(int number, AuditLogin login) {
         TopicPartition partition = new TopicPartition(TABLE, number);
         List<String> read = new ArrayList<>();
         try (var consumer = KafkaClients.consumer(settings(login))) {
             consumer.assign(List.of(partition));
             consumer.seekToBeginning(List.of(partition));
             long end = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
-            Scene.await(Probe.TIMEOUT, () -> {
+            Scene.await(FrontendProbe.TIMEOUT, () -> {
                 consumer.poll(Duration.ofSeconds(1))
                         .forEach(record -> read.add(record.value() + " at " + record.offset()));
                 return consumer.position(partition) >= end;
@@ -103,7 +103,7 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
         return read;
     }
 
-    private Map<String, Object> settings(Login login) {
+    private Map<String, Object> settings(AuditLogin login) {
         String servers =
                 IntStream.range(0, NODES).mapToObj(cluster::kafkaAddress).collect(Collectors.joining(","));
         return KafkaClients.settings(login, servers, TABLE);

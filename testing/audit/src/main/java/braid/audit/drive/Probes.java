@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Trouble;
 import braid.audit.record.Recorder;
 import braid.local.ClusterPlan;
@@ -39,8 +39,9 @@ record Probes(Recorder recorder, Path folder, long seed) {
     }
 
     private void probeExpiry() throws IOException, InterruptedException {
-        try (LocalCluster cluster = LocalCluster.up(folder.resolve("expiry"), THREE.withSettings(Retention.SETTINGS))) {
-            new Retention(recorder, cluster).run();
+        try (LocalCluster cluster =
+                LocalCluster.up(folder.resolve("expiry"), THREE.withSettings(RetentionScenario.SETTINGS))) {
+            new RetentionScenario(recorder, cluster).run();
             new HeadStart(recorder, cluster).run();
             new OldLayouts(recorder, cluster).run();
         }
@@ -56,16 +57,16 @@ record Probes(Recorder recorder, Path folder, long seed) {
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("secured"), THREE.withSecurity(true))) {
             new BadCursors(recorder, cluster).run(foreign, random);
-            new Limits(recorder, cluster).run(random);
-            new Access(recorder, cluster).run(random);
-            new Recovery(recorder, cluster).run(random);
+            new LimitsProbe(recorder, cluster).run(random);
+            new AccessProbe(recorder, cluster).run(random);
+            new RecoveryScenario(recorder, cluster).run(random);
         }
     }
 
     private void probeUnevenHistory(Random random) throws IOException, InterruptedException {
         Hosts hosts = new Hosts(folder);
         UnevenHistory.setClockErrors(hosts, Duration.ZERO);
-        ClusterPlan skewed = THREE.withSettings(Retention.SETTINGS).withPrograms(hosts::programOf);
+        ClusterPlan skewed = THREE.withSettings(RetentionScenario.SETTINGS).withPrograms(hosts::programOf);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("skewed"), skewed)) {
             new UnevenHistory(recorder, cluster).trimChangesFromTheFuture(hosts);
         }

@@ -79,7 +79,7 @@ final class Scene {
     }
 
     final Recorder recorder;
-    final Login login;
+    final AuditLogin login;
     /** The members. It is replaced when one comes or goes. */
     volatile List<NodeStatus> nodes;
 
@@ -115,7 +115,7 @@ final class Scene {
 
     private final Map<String, Set<Integer>> delivered = new ConcurrentHashMap<>();
 
-    Scene(Recorder recorder, long seed, Login login, List<NodeStatus> nodes) {
+    Scene(Recorder recorder, long seed, AuditLogin login, List<NodeStatus> nodes) {
         this.login = login;
         this.recorder = recorder;
         this.seed = seed;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Makes a shard's leader slow but alive. Its peers are a sound majority, but for the last kind. */
-record Slowdowns(Scene scene, LocalCluster cluster, Faults faults, Random random) {
+record Slowdowns(Scene scene, LocalCluster cluster, ProcessFaults faults, Random random) {
     private static final int MILLIS = 7_000;
     private static final long MICROS = MILLIS * 1_000L;
 
@@ -45,7 +45,7 @@ record Slowdowns(Scene scene, LocalCluster cluster, Faults faults, Random random
     }
 
     private void slowDown(Kind kind, int node) {
-        try (BraidClient client = scene.login.connect(cluster.address(node), Run.PATIENCE)) {
+        try (BraidClient client = scene.login.connect(cluster.address(node), AuditRun.PATIENCE)) {
             client.await(client.call(
                     switch (kind) {
                         case DELAYED_LINK -> new SlowLink(200_000, 0, 0, MICROS);

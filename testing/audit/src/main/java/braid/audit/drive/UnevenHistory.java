@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
@@ -28,7 +28,7 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
 
     /** All clocks are ahead for one shard's write. Nobody reads, since a reader would carry its stamp to every shard. */
     void trimChangesFromTheFuture(Hosts hosts) throws IOException, InterruptedException {
-        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
+        try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
             setClockErrors(hosts, AHEAD);
             Scene.sleep(3_000);
@@ -36,12 +36,12 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
             setClockErrors(hosts, Duration.ZERO);
             boolean wasAhead = Stamps.toInstant(latest).isAfter(Instant.now().plus(AHEAD.dividedBy(2)));
             expect("whether a change shows the wrong clock", "true", Boolean.toString(wasAhead));
-            Scene.sleep(Retention.TIME.toMillis() * 2);
+            Scene.sleep(RetentionScenario.TIME.toMillis() * 2);
             write(client, keys("kept"));
         }
-        List<Probe> probes = Probe.everywhereIn(cluster);
+        List<FrontendProbe> probes = FrontendProbe.everywhereIn(cluster);
         // The changes must outlast the reads, so one node's frontends are asked.
-        for (Probe probe : probes.subList(0, Probe.Frontend.values().length)) {
+        for (FrontendProbe probe : probes.subList(0, FrontendProbe.Frontend.values().length)) {
             expectFromEarliest(probe, "after a wrong clock", keys("kept"));
         }
     }
@@ -55,21 +55,22 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
     /** One key's shard outgrows the size limit, and loses its oldest file. */
     void trimOneShard(Random random) throws IOException, InterruptedException {
         List<String> kept;
-        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
+        try (BraidClient client = AuditLogin.to(cluster).connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
             client.await(client.admin().createFeed("by-shard", List.of(TABLE), 3));
             write(client, keys("cold"));
             write(client, List.of("hot"));
             kept = IntStream.range(0, 3)
-                    .mapToObj(stream -> Probe.readAll(
-                                    client, ReadOptions.feed("by-shard").streams(stream))
-                            .stream()
-                            .map(Change::keyText)
-                            .toList())
+                    .mapToObj(stream ->
+                            FrontendProbe.readAll(
+                                            client, ReadOptions.feed("by-shard").streams(stream))
+                                    .stream()
+                                    .map(Change::keyText)
+                                    .toList())
                     .filter(keys -> !keys.contains("hot"))
                     .flatMap(List::stream)
                     .toList();
-            List<Change> all = Probe.readAll(client, ReadOptions.feed(TABLE));
+            List<Change> all = FrontendProbe.readAll(client, ReadOptions.feed(TABLE));
             Mark beforeFlood =
                     new Mark(TABLE, Event.UNKNOWN, all.get(KEYS).cursor().toString(), KEYS + 1);
             byte[] bytes = new byte[300_000];
@@ -78,14 +79,14 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                 client.await(
                         client.writer().put(TABLE, "hot", Base64.getEncoder().encodeToString(bytes)));
             }
-            boolean trimmed = Scene.await(Run.PATIENCE, () -> Retention.hasExpired(client, beforeFlood));
+            boolean trimmed = Scene.await(AuditRun.PATIENCE, () -> RetentionScenario.hasExpired(client, beforeFlood));
             expect(
                     "whether one shard is trimmed and others are not",
                     "true",
                     Boolean.toString(trimmed && !kept.isEmpty()));
         }
-        for (Probe probe : Probe.everywhereIn(cluster)) {
-            if (probe.frontend() == Probe.Frontend.KAFKA) {
+        for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
+            if (probe.frontend() == FrontendProbe.Frontend.KAFKA) {
                 expectRefusalFromEarliest(probe);
             } else {
                 expectFromEarliest(probe, "with one shard trimmed by size", kept);
@@ -94,8 +95,8 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
     }
 
     /** Offsets are dense, so a Kafka consumer cannot get the kept changes. It must be told. */
-    private void expectRefusalFromEarliest(Probe probe) throws IOException, InterruptedException {
-        Login login = Login.to(cluster);
+    private void expectRefusalFromEarliest(FrontendProbe probe) throws IOException, InterruptedException {
+        AuditLogin login = AuditLogin.to(cluster);
         String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
         expect(
                 probe + " with one shard trimmed by size",
@@ -103,9 +104,9 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                 outcome.startsWith("[") ? "no error" : outcome);
     }
 
-    private void expectFromEarliest(Probe probe, String when, List<String> kept)
+    private void expectFromEarliest(FrontendProbe probe, String when, List<String> kept)
             throws IOException, InterruptedException {
-        Login login = Login.to(cluster);
+        AuditLogin login = AuditLogin.to(cluster);
         String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
         List<String> got = List.of(outcome.split("[\\[\\], ]+", -1));
         long count = kept.stream().filter(got::contains).count();

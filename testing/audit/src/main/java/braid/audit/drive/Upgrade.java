@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
@@ -33,7 +33,7 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         }
     }
 
-    void run(Faults faults, Random random) throws IOException, InterruptedException {
+    void run(ProcessFaults faults, Random random) throws IOException, InterruptedException {
         HttpClients http = new HttpClients(scene);
         String changes = "/v1/tables/" + TABLE + "/changes";
         http.post("/v1/tables", Map.of("name", TABLE, "partitions", 1, "streams", 1));
@@ -66,7 +66,7 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         scene.nodes = members;
         cluster.awaitReady();
         http.post(changes, Map.of("key", "new", "value", ""));
-        for (Probe probe : Probe.everywhereIn(cluster)) {
+        for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
             expect(probe.toString(), "[old, new]", probe.readAfter(mark, scene.login));
         }
     }

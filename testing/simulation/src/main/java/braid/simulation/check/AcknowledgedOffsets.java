@@ -22,7 +22,7 @@ public final class AcknowledgedOffsets {
         require(read.put(write, offset) == null, "A record was read twice", write);
     }
 
-    public void verify(History history) {
+    public void verify(ClientHistory history) {
         Loss loss = history.loss();
         for (Write write : history.writes()) {
             long offset = write.acknowledgedOffset;

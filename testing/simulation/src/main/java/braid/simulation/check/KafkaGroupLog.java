@@ -17,7 +17,7 @@ import java.util.Map;
 public final class KafkaGroupLog {
     private record Delivery(int partition, Write write) {}
 
-    private final History history;
+    private final ClientHistory history;
     private final List<Delivery> deliveries = new ArrayList<>();
     private final Map<Integer, BitSet> positions = new HashMap<>();
     private final Map<Integer, Integer> firstCommits = new HashMap<>();
@@ -25,7 +25,7 @@ public final class KafkaGroupLog {
     private boolean isTold;
     private boolean isStopped;
 
-    public KafkaGroupLog(History history) {
+    public KafkaGroupLog(ClientHistory history) {
         this.history = history;
     }
 

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 public final class Loss {
     private record Notice(String writer, int shard, long at) {}
 
-    private final History history;
+    private final ClientHistory history;
     private final long backedUpAt;
     private final Map<Integer, Long> keptByShard = new TreeMap<>();
     private final Map<Integer, Long> logEndByShard = new TreeMap<>();
@@ -30,7 +30,7 @@ public final class Loss {
     private long lastShardAt;
     private boolean traceless;
 
-    Loss(History history, long backedUpAt) {
+    Loss(ClientHistory history, long backedUpAt) {
         this.history = history;
         this.backedUpAt = backedUpAt;
     }

@@ -25,7 +25,7 @@ public final class PartitionReading {
 
     final int feed;
 
-    private final History history;
+    private final ClientHistory history;
     private final String reader;
     private final int stream;
     private final long openedAt;
@@ -39,7 +39,7 @@ public final class PartitionReading {
     private Predicate<Write> mayPassOver = write -> true;
     private Predicate<Write> mayGet = write -> true;
 
-    PartitionReading(History history, String reader, int feed, int stream) {
+    PartitionReading(ClientHistory history, String reader, int feed, int stream) {
         this.history = history;
         this.reader = reader;
         this.feed = feed;
@@ -194,7 +194,7 @@ public final class PartitionReading {
     private long unplacedIn(Feed whole) {
         return history.writes().stream()
                 .filter(write -> write.position == null && !write.lost && history.mayBeUnread(write))
-                .filter(write -> History.isInPartitions(write, 0, whole, viewIn(whole)))
+                .filter(write -> ClientHistory.isInPartitions(write, 0, whole, viewIn(whole)))
                 .count();
     }
 

@@ -34,7 +34,7 @@ public final class Reading {
 
     final View view;
 
-    private final History history;
+    private final ClientHistory history;
     private final String reader;
     private final long openedAt;
     private final List<Delivery> delivered = new ArrayList<>();
@@ -51,7 +51,7 @@ public final class Reading {
     private int trimmableAtExpiry = -1;
     private long prunedAtExpiry;
 
-    Reading(History history, String reader, View view, long openedAt) {
+    Reading(ClientHistory history, String reader, View view, long openedAt) {
         this.history = history;
         this.reader = reader;
         this.view = view;
@@ -134,7 +134,7 @@ public final class Reading {
         return delivered.stream().noneMatch(delivery -> delivery.write.lost)
                 && history.writes().stream()
                         .filter(write -> write.isPlaced() && (reached == null || reached.isBefore(write.position())))
-                        .noneMatch(write -> History.isIn(write, feed, view));
+                        .noneMatch(write -> ClientHistory.isIn(write, feed, view));
     }
 
     @Override
@@ -272,8 +272,9 @@ public final class Reading {
         return history.writes().stream()
                 .limit(trimmableAtExpiry)
                 .anyMatch(write -> write.position != null
-                        ? cursor.isBefore(write.position) && History.isIn(write, feed, view)
-                        : laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
+                        ? cursor.isBefore(write.position) && ClientHistory.isIn(write, feed, view)
+                        : laterLayouts.stream()
+                                .anyMatch(stamp -> ClientHistory.isInPartitions(write, stamp, feed, view)));
     }
 
     /** A stream keeps its last dropped hand-off, and as many earlier ones as it has room for, with their givers. */

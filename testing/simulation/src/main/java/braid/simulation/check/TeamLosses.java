@@ -21,12 +21,12 @@ public final class TeamLosses {
         }
     }
 
-    private final History history;
+    private final ClientHistory history;
     private final int groupShard;
     private final List<Processed> beforeTold = new ArrayList<>();
     private boolean told;
 
-    public TeamLosses(History history, int groupShard) {
+    public TeamLosses(ClientHistory history, int groupShard) {
         this.history = history;
         this.groupShard = groupShard;
     }

@@ -1,6 +1,6 @@
 /**
  * Judges a run by what its clients saw, and knows nothing of nodes. Writers and readers report to a
- * {@link braid.simulation.check.History}, which throws an {@link java.lang.AssertionError} that names the broken
+ * {@link ClientHistory}, which throws an {@link java.lang.AssertionError} that names the broken
  * promise.
  *
  * <p>May use: protocol.

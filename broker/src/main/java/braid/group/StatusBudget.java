@@ -1,0 +1,95 @@
+package braid.group;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.protocol.GroupProtocol.GroupStatus;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The memory that a node has for requests whose answer is a group's status, which holds a record and open questions for
+ * each stream. Until the coordinator has said how many there are, a request counts as one for the widest feed. One that
+ * finds no room waits, and is refused if none comes, before it has had any effect.
+ */
+final class StatusBudget {
+    /** A stream takes a few KiB while it is measured. The collector keeps up only if that is a small part of the heap. */
+    private static final int HEAP_BYTES_A_STREAM = 16 << 10;
+
+    private static final int MOST_STREAMS = 32_768;
+    private static final int MOST_WAITING = 4_096;
+    private static final long PATIENCE_MICROS = 3_000_000;
+    private static final int RETRY_MILLIS = 500;
+
+    private final Loop loop;
+    private final long mostStreams;
+    private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
+    private long streams;
+    private boolean admitting;
+
+    StatusBudget(Loop loop, long heapBytes) {
+        this.loop = loop;
+        this.mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, heapBytes / HEAP_BYTES_A_STREAM));
+    }
+
+    /** Asks for a status once there is room, and has it measured. */
+    CompletableFuture<GroupStatus> run(
+            Supplier<CompletableFuture<GroupStatus>> ask,
+            Function<GroupStatus, CompletableFuture<GroupStatus>> measure) {
+        return reserve().thenCompose(reserved -> {
+            int[] counted = {Limits.STREAMS};
+            return CompletableFuture.completedFuture(null)
+                    .thenCompose(now -> ask.get())
+                    .thenCompose(status -> {
+                        giveBack(counted[0] - status.streams().size());
+                        counted[0] = status.streams().size();
+                        return measure.apply(status);
+                    })
+                    .whenComplete((status, error) -> giveBack(counted[0]));
+        });
+    }
+
+    private CompletableFuture<Void> reserve() {
+        if (waiting.size() >= MOST_WAITING) {
+            return CompletableFuture.failedFuture(refusal());
+        }
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        waiting.add(turn);
+        admit();
+        if (turn.isDone()) {
+            return turn;
+        }
+        Loop.Timer timer = loop.schedule(PATIENCE_MICROS, () -> {
+            waiting.removeIf(turn::equals);
+            turn.completeExceptionally(refusal());
+        });
+        return turn.whenComplete((reserved, error) -> timer.cancel());
+    }
+
+    private void giveBack(int count) {
+        streams -= count;
+        admit();
+    }
+
+    /** A request that fails at once gives its room back from inside this loop. */
+    private void admit() {
+        if (admitting) {
+            return;
+        }
+        admitting = true;
+        while (!waiting.isEmpty() && streams + Limits.STREAMS <= mostStreams) {
+            CompletableFuture<Void> next = waiting.remove();
+            streams += Limits.STREAMS;
+            next.complete(null);
+        }
+        admitting = false;
+    }
+
+    private BraidException refusal() {
+        return new BraidException(
+                ErrorCode.OVERLOADED, "This node is measuring the lag of too many streams at once.", RETRY_MILLIS);
+    }
+}

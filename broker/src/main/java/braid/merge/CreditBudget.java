@@ -1,0 +1,69 @@
+package braid.merge;
+
+/**
+ * The memory against which a node's mergers give their shards full credit. One that finds no room starts with little
+ * credit, and gets the rest when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
+ */
+final class CreditBudget {
+    private final long limit;
+    private long claimedByAll;
+
+    /** What one merger may come to hold. */
+    final class Claim {
+        private long granted;
+        private long claimed;
+        private long receivedLately;
+
+        /** Returns whether there was any room. The last claim may overdraw, or a very wide merger would never fit. */
+        boolean tryFor(long bytes) {
+            if (claimedByAll >= limit) {
+                return false;
+            }
+            granted = bytes;
+            set(bytes);
+            return true;
+        }
+
+        long bytes() {
+            return claimed;
+        }
+
+        boolean isGranted() {
+            return granted > 0;
+        }
+
+        void onReceived(int bytes) {
+            receivedLately += bytes;
+            set(claimed + bytes);
+        }
+
+        /** Keeps only what the merger holds, and as much as it has received since the last call. */
+        void shrinkTo(long held) {
+            set(held + receivedLately);
+            receivedLately = 0;
+        }
+
+        void clear() {
+            granted = 0;
+            shrinkTo(0);
+        }
+
+        private void set(long bytes) {
+            long next = Math.min(granted, bytes);
+            claimedByAll += next - claimed;
+            claimed = next;
+        }
+    }
+
+    CreditBudget(long limit) {
+        this.limit = limit;
+    }
+
+    long claimed() {
+        return claimedByAll;
+    }
+
+    Claim newClaim() {
+        return new Claim();
+    }
+}

@@ -1,0 +1,89 @@
+package braid.shard;
+
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Limits;
+import braid.model.PartitionIds;
+import braid.model.Table;
+import braid.protocol.WriteProtocol.Batch;
+import braid.wire.ByteReader;
+import braid.wire.MalformedException;
+import java.util.Map;
+
+/** Checks a batch before it enters the log, because whatever enters must be deliverable to every reader.
+ * An instance is for one thread, which need not be the loop.
+ */
+final class BatchValidator {
+    private final Map<Integer, Feed> tables;
+    private final ChangeFormat change = new ChangeFormat();
+
+    BatchValidator(Map<Integer, Feed> tables) {
+        this.tables = tables;
+    }
+
+    /** Throws unless the batch is within the limits. It reads none of the changes. */
+    static void requireSize(Batch batch) {
+        if (batch.changes().length() > Limits.PINNED_BATCH_BYTES) {
+            throw tooLarge();
+        }
+        if (batch.changes().length() == 0 || batch.number() < 1) {
+            throw invalid("A batch needs a change, and a number from 1.");
+        }
+    }
+
+    /** Throws unless each change is well formed, is for the table that its writer means, and has its key in its own partition. */
+    void admit(Batch batch) {
+        Feed feed = null;
+        Table table = null;
+        Table misplaced = null;
+        long tableSum = 0;
+        try {
+            for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+                long id = in.readVarint();
+                if (feed == null || table == null || table.id() != PartitionIds.table(id)) {
+                    feed = feedOf(id, batch);
+                    table = feed.tables().get(0);
+                    if (!table.pinned() && batch.changes().length() > Limits.BATCH_BYTES) {
+                        throw tooLarge();
+                    }
+                }
+                tableSum += feed.identity();
+                change.read(in);
+                change.validate();
+                int partition = table.partitionOf(change);
+                if (id != PartitionIds.of(table.id(), partition) || table.shardOf(partition) != batch.shard()) {
+                    misplaced = table;
+                }
+            }
+        } catch (MalformedException e) {
+            throw invalid("A batch is malformed: " + e.getMessage() + ".");
+        }
+        if (batch.tableSum() != Batch.ANY_TABLES && batch.tableSum() != tableSum) {
+            throw new BraidException(ErrorCode.FENCED, "This node knows other tables by the ids that the writer has.");
+        }
+        if (misplaced != null) {
+            throw invalid("A key of table " + misplaced.name() + " was sent to the wrong partition or shard.");
+        }
+    }
+
+    private Feed feedOf(long partitionId, Batch batch) {
+        Feed feed = tables.get(PartitionIds.table(partitionId));
+        if (feed == null) {
+            throw batch.unknownTable(PartitionIds.table(partitionId));
+        }
+        return feed;
+    }
+
+    private static BraidException tooLarge() {
+        return new BraidException(
+                ErrorCode.TOO_LARGE,
+                "A batch may have %d bytes, or for a pinned table %d."
+                        .formatted(Limits.BATCH_BYTES, Limits.PINNED_BATCH_BYTES));
+    }
+
+    private static BraidException invalid(String why) {
+        return new BraidException(ErrorCode.INVALID_ARGUMENT, why);
+    }
+}

@@ -1,0 +1,108 @@
+package braid.shard;
+
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.Piece;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Command.Block;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.Iterator;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's next entry while its block is made. All that a leader does for each change is done here, and nothing here is
+ * shared with the loop meanwhile. A shard has one draft at most, so that it knows all that comes before it.
+ */
+final class PendingEntry {
+    /** A batch on its way into an entry. */
+    static final class Write {
+        final Link sender;
+        final Batch batch;
+
+        /** Whether it is in the entry's block, being neither a repeat, nor out of turn, nor refused. */
+        boolean fresh;
+
+        @Nullable
+        BraidException refusal;
+
+        /** Null until it has passed the gate. */
+        WriteGate.@Nullable Pass pass;
+
+        Write(Link sender, Batch batch) {
+            this.sender = sender;
+            this.batch = batch;
+        }
+    }
+
+    final List<Write> writes;
+    final int bytes;
+    final long term;
+    final long stamp;
+    private final BatchValidator admission;
+    private final long[] cuts;
+    private final int compressFrom;
+    private final int roomKib;
+
+    /** The sessions with a refused batch. Their later ones are out of turn. */
+    private @Nullable LongHashSet interrupted;
+
+    private Bytes payload = Bytes.EMPTY;
+
+    PendingEntry(
+            List<Write> writes,
+            int bytes,
+            long term,
+            long stamp,
+            BatchValidator admission,
+            long[] cuts,
+            int compressFrom,
+            int roomKib) {
+        this.writes = writes;
+        this.bytes = bytes;
+        this.term = term;
+        this.stamp = stamp;
+        this.admission = admission;
+        this.cuts = cuts;
+        this.compressFrom = compressFrom;
+        this.roomKib = roomKib;
+    }
+
+    /** Checks, sorts and compresses the fresh batches, on any thread. */
+    PendingEntry encode() {
+        List<Write> fresh = writes.stream().filter(write -> write.fresh).toList();
+        Iterator<Write> inTurn = fresh.iterator();
+        Block block = BlockEncoder.encode(
+                fresh.stream().map(write -> write.batch).toList(), batch -> admit(inTurn.next()), cuts, compressFrom);
+        if (block.batches() > 0) {
+            int size = block.receipts().length() + 64;
+            for (Piece piece : block.pieces()) {
+                size += piece.storedBytes() + 32;
+            }
+            ByteWriter out = new ByteWriter(size);
+            Records.write(out, Command.class, block.withRoom(roomKib));
+            payload = out.view();
+        }
+        return this;
+    }
+
+    Bytes payload() {
+        return payload;
+    }
+
+    private boolean admit(Write write) {
+        write.fresh = interrupted == null || !interrupted.contains(write.batch.session());
+        try {
+            admission.admit(write.batch);
+        } catch (BraidException refusal) {
+            write.fresh = false;
+            write.refusal = refusal;
+            interrupted = interrupted == null ? new LongHashSet() : interrupted;
+            interrupted.add(write.batch.session());
+        }
+        return write.fresh;
+    }
+}

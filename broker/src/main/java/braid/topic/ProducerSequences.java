@@ -1,0 +1,512 @@
+package braid.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.wire.Records;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's check of sequence numbers. A register holds a <em>mark</em> for each producer and partition. What a round
+ * changes is kept aside until {@link #takeChanges}, to be committed together with the round.
+ *
+ * <p>Where it cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
+ * good. A stock client reports that, takes the next epoch, and sends the rest of its unanswered batches with new
+ * numbers. It also does that by itself, after a timeout or an error in any partition. So a new epoch is fenced in turn
+ * if it begins with records that may be saved, which its {@link RecordFingerprints} tell.
+ *
+ * <p>kafkajs never takes a new epoch. Once it has reported a refusal, it gives that batch's number to other records, and those
+ * are judged like the beginning of a new epoch.
+ *
+ * <p>Times are the intake's uptime, which no clock's step changes.
+ */
+final class ProducerSequences {
+    private static final String MARKS = "mark/";
+    private static final String LOST_CHANGES = "lost/changes";
+    private static final String LOST_MARKS = "lost/marks";
+
+    /** As many as a producer may have in flight on one connection. */
+    static final int RECENT_BATCHES = 5;
+
+    private static final long[] NONE = {};
+    private static final int FEW_MARKS = 1024;
+    private static final int MAX_MARKS = 16_384;
+    private static final long IDLE_MICROS = 86_400_000_000L;
+    private static final long SWEEP_MICROS = 10_000_000;
+
+    /** A producer that has been silent for so long most likely has no unanswered batch. */
+    static final long RETRY_MICROS = 900_000_000;
+
+    /**
+     * What is known of a producer in one partition.
+     *
+     * @param next the sequence number that is expected
+     * @param recent for each of the last batches, its first number and then its checksum; if fenced, for the refused ones
+     * @param fences not 0 if this epoch is refused; above 1, how many batches of which there is no trace are yet to be
+     *     refused, counting this epoch's
+     * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
+     * @param reuses for how many more batches the producer may take a number back without being refused for it
+     */
+    private record Mark(
+            long producer,
+            int epoch,
+            int next,
+            long[] recent,
+            long usedAt,
+            int fences,
+            long[] checksums,
+            long unusedTimestamp,
+            @Nullable RecordFingerprints stored,
+            int reuses,
+            @Nullable Doubt storedDoubt,
+            @Nullable ReusedSequences storedUnanswered) {
+        Mark(
+                long producer,
+                int epoch,
+                int next,
+                long[] recent,
+                long usedAt,
+                int fences,
+                RecordFingerprints traces,
+                Doubt doubt) {
+            this(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt,
+                    fences,
+                    NONE,
+                    0,
+                    traces,
+                    0,
+                    doubt.batches() > 0 ? doubt : null,
+                    null);
+        }
+
+        Mark withReuses(int count, ReusedSequences unanswered) {
+            return new Mark(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt,
+                    fences,
+                    checksums,
+                    0,
+                    stored,
+                    count,
+                    storedDoubt,
+                    unanswered.isEmpty() ? null : unanswered);
+        }
+
+        ReusedSequences unanswered(long now) {
+            return storedUnanswered != null ? storedUnanswered.withoutExpired(now) : ReusedSequences.NONE;
+        }
+
+        Doubt doubt() {
+            return storedDoubt != null ? storedDoubt : Doubt.NONE;
+        }
+
+        RecordFingerprints traces() {
+            return stored != null ? stored : RecordFingerprints.ofWholeBatches(checksums);
+        }
+
+        /** Release 0.3.0 encoded some records differently, so its checksums prove nothing. */
+        boolean hasOtherEncoding() {
+            return stored == null && checksums.length == 0;
+        }
+    }
+
+    /** A producer that began after so many of the catalog's recoveries began after the loss. */
+    private record Loss(long at, int recoveries) {}
+
+    private final NodeContext context;
+    private final Shard shard;
+    private final String prefix;
+    private final NewProducers newProducers;
+    private final EvictedProducers forgotten;
+    private final SequenceGaps gaps = new SequenceGaps();
+    private final Map<String, Mark> changed = new LinkedHashMap<>();
+    private int marks;
+    private long sweptAt = -SWEEP_MICROS;
+
+    /** Keeps its registers under a prefix. */
+    ProducerSequences(NodeContext context, Shard shard, String prefix, NewProducers newProducers) {
+        this.prefix = prefix;
+        this.newProducers = newProducers;
+        this.context = context;
+        this.shard = shard;
+        this.forgotten = new EvictedProducers(shard, prefix);
+        this.marks = shard.registers().under(prefix + MARKS).size();
+    }
+
+    /** Sequence numbers have 31 bits, and wrap. */
+    static boolean isBefore(int sequence, int other) {
+        return (sequence - other) << 1 < 0;
+    }
+
+    /** Returns the put after which no earlier mark proves that a batch is saved. */
+    Put lossOfChanges(long now, int recoveries) {
+        return new Put(prefix + LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+    }
+
+    /** The same, but nor does an earlier mark, or the lack of one, prove that a batch is not saved. */
+    Put lossOfMarks(long now, int recoveries) {
+        return new Put(prefix + LOST_MARKS, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+    }
+
+    /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
+    boolean accept(ProducerBatch batch, long now) {
+        String key = keyOf(batch);
+        Mark mark = markOf(key, batch, now);
+        long print = printOf(batch);
+        boolean keepsFencedEpoch = mark.fences > 0 && batch.epoch() <= mark.epoch;
+        if (keepsFencedEpoch) {
+            requireInPlaceOfRefused(key, batch, print, mark, now);
+        }
+        boolean sameEpoch = batch.epoch() == mark.epoch && !keepsFencedEpoch;
+        boolean reusesNumber = sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next);
+        ReusedSequences unanswered = batch.epoch() == mark.epoch ? mark.unanswered(now) : ReusedSequences.NONE;
+        if (reusesNumber) {
+            gaps.close(key);
+            if (isRepeat(batch, print, mark)) {
+                return false;
+            }
+        }
+        boolean mayHideARetry = reusesNumber && !batch.followsFailure();
+        if (mayHideARetry) {
+            unanswered = unanswered.with(mark.recent, now);
+            if (unanswered.overflows()) {
+                throw fence(key, batch, mark.fences, mark.doubt(), now);
+            }
+            put(key, mark.withReuses(RECENT_BATCHES, unanswered));
+            requireToldOfReuse(batch, mark);
+        } else if (!reusesNumber
+                && !keepsFencedEpoch
+                && (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0))) {
+            if (gaps.isLasting(key, batch, now)) {
+                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
+            }
+            throw outOfTurn(batch);
+        }
+        if (unanswered.includes((int) print)) {
+            // It may also be a new send of equal records, so to call it saved could lose them.
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The same records are saved under another sequence number, and the producer has reused numbers"
+                            + " since. If this is not a retry, send them with a new producer.");
+        }
+        if (!sameEpoch && mark.traces().recognise(batch)) {
+            throw fence(key, batch, mark.fences, mark.doubt(), now);
+        }
+        if (!sameEpoch && mark.traces().mayHaveDropped(batch, now)) {
+            RecordFingerprints rest = mark.traces()
+                    .afterRefusing(batch, RECENT_BATCHES * context.catalog().nodes());
+            throw fence(key, batch, rest, Math.max(mark.fences, 1), mark.doubt(), now);
+        }
+        if (mark.fences > 1) {
+            throw fenceBlindly(key, batch, mark.fences - 1, mark.doubt(), now);
+        }
+        if (mark.doubt().covers(batch, context.loop().wallMicros() / 1000)) {
+            Doubt rest = mark.doubt().afterARefusal();
+            throw rest.byOwnClock() ? fenceBlindly(key, batch, 1, rest, now) : fence(key, batch, 1, rest, now);
+        }
+        // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
+        RecordFingerprints traces = (sameEpoch ? mark.traces() : RecordFingerprints.NONE).with(batch, now);
+        long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
+        int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
+        int reuses = mayHideARetry ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
+        put(
+                key,
+                new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE)
+                        .withReuses(reuses, unanswered));
+        return true;
+    }
+
+    /** Notes a batch that cannot be taken yet, so that the next is not given up for lack of it. */
+    void onHeldUp(ProducerBatch batch) {
+        gaps.close(keyOf(batch));
+    }
+
+    /** Adds the puts that make the accepted batches known, and now and then those that forget idle producers. */
+    void takeChanges(List<Put> puts, long now) {
+        if (now - sweptAt >= SWEEP_MICROS) {
+            sweptAt = now;
+            gaps.dropAbandoned(now);
+            forgetIdle(puts, now);
+        }
+        changed.forEach((key, mark) -> puts.add(new Put(key, Put.ANY, Records.encode(Mark.class, mark))));
+        changed.clear();
+    }
+
+    /** Returns the key of a batch's mark. */
+    String keyOf(ProducerBatch batch) {
+        return prefix + MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
+    }
+
+    /** Returns the mark to judge a batch by, or throws if a loss has left none that can be believed. */
+    private Mark markOf(String key, ProducerBatch batch, long now) {
+        if (changed.containsKey(key)) {
+            return changed.get(key);
+        }
+        Register stored = shard.registers().get(key);
+        Register lostMarks = shard.registers().get(prefix + LOST_MARKS);
+        Register lostChanges = shard.registers().get(prefix + LOST_CHANGES);
+        if (stored == null) {
+            boolean goesOn =
+                    batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
+            if (!goesOn && lostMarks != null && beganBefore(batch.producer(), lostMarks)) {
+                throw fenceWithoutAMark(key, batch, lostMarks, now);
+            }
+            boolean mayHaveLost = !goesOn && lostChanges != null && beganBefore(batch.producer(), lostChanges);
+            if (!goesOn && mayBeForgotten(key, batch)) {
+                throw batch.sequence() == 0 || mayHaveLost || gaps.isLasting(key, batch, now)
+                        ? fenceForgotten(key, batch, now)
+                        : outOfTurn(batch);
+            }
+            if (mayHaveLost) {
+                // Its mark may be lost with its records here, or it may never write again to the partition that lost
+                // some.
+                throw fence(key, batch, 1, Doubt.NONE.including(batch), now);
+            }
+            return new Mark(
+                    batch.producer(),
+                    batch.epoch(),
+                    goesOn ? batch.sequence() : 0,
+                    NONE,
+                    now,
+                    0,
+                    RecordFingerprints.NONE,
+                    Doubt.NONE);
+        }
+        Mark mark = markIn(stored);
+        if (isAfter(lostMarks, stored)) {
+            throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
+        }
+        if (isAfter(lostChanges, stored)) {
+            Doubt doubt = mark.fences > 0 ? mark.doubt() : mark.traces().doubt();
+            throw fence(key, batch, mark.fences, doubt.including(batch), now);
+        }
+        return mark;
+    }
+
+    /** Refuses a batch of a fenced epoch, unless it has the number of one that was refused, and other records. */
+    private void requireInPlaceOfRefused(String key, ProducerBatch batch, long print, Mark mark, long now) {
+        if (batch.epoch() < mark.epoch
+                || mark.unanswered(now).overflows()
+                || Arrays.stream(mark.recent).anyMatch(refused -> refused == print)) {
+            throw fenced();
+        }
+        if (Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
+            throw fence(key, batch, mark.fences, mark.doubt(), now);
+        }
+    }
+
+    private static long printOf(ProducerBatch batch) {
+        return ((long) batch.sequence() << 32)
+                | Integer.toUnsignedLong(ChangeFormat.checksumWithoutTimestamps(batch.changes()));
+    }
+
+    private boolean mayBeForgotten(String key, ProducerBatch batch) {
+        return forgotten.includes(key)
+                || (!newProducers.includes(batch.producer())
+                        && forgotten.mayHaveIncluded(key, RecordFingerprints.firstTimestampOf(batch)));
+    }
+
+    /** Returns whether a batch from before the producer's next is one of its last few, or throws if it is older. */
+    private static boolean isRepeat(ProducerBatch batch, long print, Mark mark) {
+        int ignoredBits = mark.hasOtherEncoding() ? Integer.SIZE : 0;
+        if (Arrays.stream(mark.recent).anyMatch(earlier -> (earlier ^ print) >>> ignoredBits == 0)) {
+            return true;
+        }
+        if (isBefore(batch.sequence(), (int) (mark.recent[0] >>> 32))) {
+            // While one node owes a producer this answer, any number of later batches can pass through another.
+            throw new BraidException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Sequence number %d was saved before the producer's last %d batches."
+                            .formatted(batch.sequence(), mark.recent.length));
+        }
+        return false;
+    }
+
+    /**
+     * When a request fails, kafkajs takes back the numbers of all its partitions, saved or not, and gives them to other
+     * records. The first such batch is refused, since it may be a retry that was partitioned anew. That refusal fails
+     * another request, so the next few are taken, or the producer would never get in step again.
+     */
+    private static void requireToldOfReuse(ProducerBatch batch, Mark mark) {
+        if (mark.reuses == 0) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("The producer has used sequence number %d before, for other records. If it has sent records to"
+                                    + " another partition on a retry, they may be saved twice.")
+                            .formatted(batch.sequence()));
+        }
+    }
+
+    private static long[] before(ProducerBatch batch, long[] prints) {
+        return Arrays.stream(prints)
+                .filter(print -> isBefore((int) (print >>> 32), batch.sequence()))
+                .toArray();
+    }
+
+    private static long[] append(long[] earlier, long last) {
+        long[] recent =
+                Arrays.copyOfRange(earlier, Math.max(0, earlier.length + 1 - RECENT_BATCHES), earlier.length + 1);
+        recent[recent.length - 1] = last;
+        return recent;
+    }
+
+    private BraidException fence(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
+        return fence(key, batch, tracesOf(key), Math.max(fences, 1), doubt, now);
+    }
+
+    /** A producer may have had five batches under way at each node. So many are refused whatever any clock says, or five if it is known not to. */
+    private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
+        int others = batchesAtOtherNodes();
+        if (batch.spansNodes()) {
+            return fenceBlindly(key, batch, RECENT_BATCHES + others, Doubt.NONE, now);
+        }
+        return fenceBlindly(
+                key,
+                batch,
+                RECENT_BATCHES,
+                new Doubt(others, context.catalog().dates().millisOf(loss.stamp()), true),
+                now);
+    }
+
+    /** Its own timestamps tell a batch beyond the fifth from a new one. */
+    private BraidException fenceForgotten(String key, ProducerBatch batch, long now) {
+        Doubt doubt = batch.spansNodes() ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true) : Doubt.NONE;
+        return fenceBlindly(key, batch, RECENT_BATCHES, doubt, now);
+    }
+
+    private int batchesAtOtherNodes() {
+        return RECENT_BATCHES * (context.catalog().nodes() - 1);
+    }
+
+    /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */
+    private BraidException fenceBlindly(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
+        return fence(key, batch, tracesOf(key).with(batch, now), fences, doubt, now);
+    }
+
+    private BraidException fence(
+            String key, ProducerBatch batch, RecordFingerprints traces, int fences, Doubt doubt, long now) {
+        Mark known = find(key);
+        int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
+        long[] refused = NONE;
+        ReusedSequences unanswered = ReusedSequences.NONE;
+        if (known != null && known.epoch == epoch) {
+            refused = known.fences > 0 ? known.recent : NONE;
+            unanswered = known.unanswered(now).with(known.recent, now);
+        }
+        refused = batch.epoch() == epoch ? append(refused, printOf(batch)) : refused;
+        put(
+                key,
+                new Mark(batch.producer(), epoch, 0, refused, now, fences, traces, doubt)
+                        .withReuses(0, unanswered.with(refused, now)));
+        return fenced();
+    }
+
+    private RecordFingerprints tracesOf(String key) {
+        Mark known = find(key);
+        return known == null ? RecordFingerprints.NONE : known.traces();
+    }
+
+    private static BraidException outOfTurn(ProducerBatch batch) {
+        return new BraidException(
+                ErrorCode.OUT_OF_ORDER,
+                "The batch with epoch %d and sequence number %d is not the producer's next."
+                        .formatted(batch.epoch(), batch.sequence()));
+    }
+
+    private static BraidException fenced() {
+        return new BraidException(
+                ErrorCode.WRITER_FORGOTTEN,
+                "This batch may be saved already, in whole or in part: the producer has numbered it anew, or the cluster"
+                        + " has lost track of the producer. After a forced recovery or a restore, its last acknowledged"
+                        + " records may be gone. Later ones will be taken.");
+    }
+
+    private void put(String key, Mark mark) {
+        if (!changed.containsKey(key) && shard.registers().get(key) == null) {
+            if (marks >= MAX_MARKS) {
+                throw new BraidException(
+                        ErrorCode.OVERLOADED,
+                        "Too many Kafka producers have written in the last 15 minutes. Reuse producers, or wait.");
+            }
+            marks++;
+        }
+        gaps.close(key);
+        changed.put(key, mark);
+    }
+
+    private void forgetIdle(List<Put> puts, long now) {
+        if (marks <= FEW_MARKS) {
+            return;
+        }
+        List<Register> oldestFirst = shard.registers().under(prefix + MARKS).stream()
+                .filter(register -> !changed.containsKey(register.key()))
+                .sorted(Comparator.comparingLong(Register::stamp))
+                .toList();
+        for (Register register : oldestFirst) {
+            Mark mark = markIn(register);
+            if (marks <= FEW_MARKS || now - mark.usedAt < (marks > MAX_MARKS / 2 ? RETRY_MICROS : IDLE_MICROS)) {
+                break;
+            }
+            forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000));
+            if (mark.fences == 0 && register.stamp() > lastLoss()) {
+                forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
+            }
+            puts.add(new Put(register.key(), Put.ANY, null));
+            marks--;
+        }
+        forgotten.takeChanges(puts);
+    }
+
+    private @Nullable Mark find(String key) {
+        Register stored = shard.registers().get(key);
+        return changed.getOrDefault(key, stored == null ? null : markIn(stored));
+    }
+
+    private boolean beganBefore(long producer, Register loss) {
+        return ProducerIds.recoveriesBefore(producer, context.catalog()) < lossIn(loss).recoveries;
+    }
+
+    private static boolean isAfter(@Nullable Register loss, Register mark) {
+        return loss != null && loss.stamp() > mark.stamp();
+    }
+
+    /** Returns the stamp of the entry that recorded the last loss, or 0. */
+    private long lastLoss() {
+        return Stream.of(LOST_MARKS, LOST_CHANGES)
+                .map(key -> shard.registers().get(prefix + key))
+                .filter(Objects::nonNull)
+                .mapToLong(Register::stamp)
+                .max()
+                .orElse(0);
+    }
+
+    private static Loss lossIn(Register register) {
+        return Records.decode(Loss.class, requireNonNull(register.value()));
+    }
+
+    private static Mark markIn(Register register) {
+        return Records.decode(Mark.class, requireNonNull(register.value()));
+    }
+}

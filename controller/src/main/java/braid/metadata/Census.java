@@ -1,0 +1,98 @@
+package braid.metadata;
+
+import braid.metadata.ControlProtocol.Report;
+import braid.raft.Role;
+import braid.replication.ReplicaStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes that answered a survey said. The others count as down. */
+public final class Census {
+    private final Map<Integer, Report> reports = new TreeMap<>();
+    private final Map<Integer, ReplicaStatus> leaders = new HashMap<>();
+    private final Set<Integer> held = new HashSet<>();
+
+    Census(List<Report> answers) {
+        for (Report report : answers) {
+            reports.put(report.node(), report);
+            held.addAll(report.held());
+            for (ReplicaStatus replica : report.replicas()) {
+                if (replica.role() == Role.LEADER && replica.inTouch()) {
+                    leaders.merge(replica.shard(), replica, (one, other) -> one.term() > other.term() ? one : other);
+                }
+            }
+        }
+    }
+
+    public Collection<Report> reports() {
+        return reports.values();
+    }
+
+    public boolean isUp(int node) {
+        return reports.containsKey(node);
+    }
+
+    public boolean isDiskFull(int node) {
+        Report report = reports.get(node);
+        return report != null && report.diskFull();
+    }
+
+    public boolean isDiskHung(int node) {
+        Report report = reports.get(node);
+        return report != null && report.diskHung();
+    }
+
+    public boolean canSave(int node) {
+        return !isDiskFull(node) && !isDiskHung(node);
+    }
+
+    /** Returns whether either of two nodes that share a shard says that it is out of touch with the other. */
+    public boolean isCut(int one, int other) {
+        return misses(one, other) || misses(other, one);
+    }
+
+    private boolean misses(int node, int peer) {
+        Report report = reports.get(node);
+        return report != null && report.unreached().contains(peer);
+    }
+
+    public boolean isOnProbation(int node) {
+        Report report = reports.get(node);
+        return report != null && report.onProbation();
+    }
+
+    public boolean lacksHistory(int node, int shard) {
+        Report report = reports.get(node);
+        return report != null && report.incomplete().contains(shard);
+    }
+
+    /** Returns whether some replica of a shard waits for the record of a restore. */
+    public boolean isHeld(int shard) {
+        return held.contains(shard);
+    }
+
+    public boolean isLed(int shard) {
+        return leaders.containsKey(shard);
+    }
+
+    /** Returns the report of a shard's leader, if it has one that hears from a majority. */
+    public @Nullable ReplicaStatus leaderOf(int shard) {
+        return leaders.get(shard);
+    }
+
+    public @Nullable ReplicaStatus replica(int node, int shard) {
+        Report report = reports.get(node);
+        return report == null
+                ? null
+                : report.replicas().stream()
+                        .filter(replica -> replica.shard() == shard)
+                        .findFirst()
+                        .orElse(null);
+    }
+}

@@ -1,0 +1,128 @@
+package braid.placement;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Member;
+import braid.link.LinkProtocol.Done;
+import braid.metadata.Census;
+import braid.metadata.ControlProtocol.Missing;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.metadata.RequestOrdering;
+import braid.metadata.Surveyor;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.DrainNode;
+import braid.protocol.AdminProtocol.RemoveNode;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the catalog's leader: records which nodes are draining, lost or removed. The {@link ReplicaAssigner} acts on that.
+ */
+public final class NodeLifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLifecycle.class);
+    private static final int REMOVE_RETRY_MILLIS = 250;
+
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final Surveyor surveyor;
+
+    public NodeLifecycle(CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+        this.catalog = catalog;
+        this.editor = editor;
+        this.surveyor = surveyor;
+    }
+
+    public void start(Shards shards) {
+        editor.serve(
+                DrainNode.class,
+                drain -> editor.order(
+                        RequestOrdering.node(drain.node()),
+                        drain.ticket(),
+                        draft -> setDraining(draft, drain.node(), drain.draining())));
+        editor.serve(
+                RemoveNode.class,
+                remove -> editor.decide(draft -> {
+                            long held = remove(draft, remove.node());
+                            editor.orders().confirm(draft, RequestOrdering.node(remove.node()), remove.ticket());
+                            return held;
+                        })
+                        .thenApply(held -> requireEmpty(remove.node(), held)));
+        shards.serve(
+                Missing.class,
+                (shard, missing) -> surveyor.survey(List.of(missing.node()))
+                        .thenCompose(census -> editor.edit(draft -> lose(draft, missing.node(), census))));
+    }
+
+    /** The reporter may be the one that was cut off, so the leader has looked for itself. */
+    private void lose(Draft draft, int node, Census census) {
+        Member member = catalog.member(node);
+        if (member != null && !member.lost() && !census.isUp(node)) {
+            LOG.warn("Node {} has stayed dead, so its replicas will be rebuilt elsewhere", node);
+            draft.put(new Member(member.card(), member.duty(), true));
+        }
+    }
+
+    private void setDraining(Draft draft, int node, boolean draining) {
+        Member member = catalog.member(node);
+        if (member == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "There is no node " + node + ". See 'braid cluster status'.");
+        }
+        Duty duty = draining ? Duty.DRAINING : Duty.SERVING;
+        if (duty == member.duty()) {
+            return;
+        }
+        long others = catalog.members().stream()
+                .filter(other -> other.node() != node && other.takesReplicas())
+                .count();
+        if (draining && others < Math.min(ReplicaSets.COPIES, catalog.nodes()) && heldBy(node) > 0) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Without node %d, only %d would be left to hold replicas, and shards would lose a copy. Add a node first."
+                            .formatted(node, others));
+        }
+        draft.put(new Member(member.card(), duty, member.lost()));
+    }
+
+    /** Returns how many replicas the node still holds. */
+    private long remove(Draft draft, int node) {
+        long held = heldBy(node);
+        if (catalog.member(node) != null && held == 0) {
+            retire(draft, catalog, List.of(node));
+        } else if (!catalog.wasRemoved(node)) {
+            setDraining(draft, node, true);
+        }
+        return held;
+    }
+
+    /** Keeps nothing of nodes but their ids. */
+    public static void retire(Draft draft, CatalogCopy catalog, List<Integer> nodes) {
+        nodes.forEach(node -> draft.remove(Schema.MEMBER, node));
+        draft.put(
+                Schema.RETIRED,
+                "",
+                new Schema.Retired(Stream.concat(catalog.retired().stream(), nodes.stream())
+                        .toList()));
+    }
+
+    private static Done requireEmpty(int node, long held) {
+        if (held > 0) {
+            throw new BraidException(
+                    ErrorCode.BUSY,
+                    "Node %d is draining, and still holds %d replicas.".formatted(node, held),
+                    REMOVE_RETRY_MILLIS);
+        }
+        return new Done();
+    }
+
+    private long heldBy(int node) {
+        return catalog.holdings().stream()
+                .filter(holding -> holding.nodes().contains(node))
+                .count();
+    }
+}

@@ -1,0 +1,167 @@
+package braid.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import braid.link.LinkProtocol.Done;
+import braid.metadata.Census;
+import braid.metadata.ControlProtocol.Arrived;
+import braid.metadata.ControlProtocol.CaughtUp;
+import braid.metadata.Draft;
+import braid.metadata.Editor;
+import braid.metadata.Surveyor;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.shard.Shards;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the catalog's leader: sets the targets that the {@link PlacementPlanner} chooses, and records when a shard has arrived. Each
+ * shard's own leader does the moving, in its {@link braid.control.ReplicaReconciler}.
+ */
+public final class ReplicaAssigner {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaAssigner.class);
+    private static final long ROUND_MICROS = 250_000;
+
+    /** When what the catalog wants waits for a node that is down, only another survey can tell that it is back. */
+    private static final long BLOCKED_MICROS = 2_000_000;
+
+    /** Nodes are usually added together, and make a better replica set if they are planned for together. */
+    private static final long GATHER_MICROS = 3_000_000;
+
+    /** A node that a copy has filled gets no replica for this long, unless a shard lacks one and no other can take it. */
+    private static final long FILLED_MICROS = 600_000_000;
+
+    private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
+
+    private final NodeContext context;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final Surveyor surveyor;
+    private final Map<Integer, Long> filledAt = new HashMap<>();
+    private int nodesSeen = Integer.MAX_VALUE;
+    private long gatherUntil = Long.MIN_VALUE;
+    private long plannedVersion = Stamps.NONE;
+    private long planAgainAt = Long.MAX_VALUE;
+
+    public ReplicaAssigner(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.editor = editor;
+        this.surveyor = surveyor;
+    }
+
+    public void start(Shards shards) {
+        shards.serve(Arrived.class, (shard, arrived) -> editor.edit(draft -> arrive(draft, arrived)));
+        shards.serve(CaughtUp.class, (shard, caughtUp) -> editor.edit(draft -> admit(draft, caughtUp)));
+        editor.whileLeading(ROUND_MICROS, this::round);
+    }
+
+    /** A cluster with nothing to do costs a comparison a round, and no message. */
+    private CompletableFuture<?> round() {
+        long now = context.loop().nowMicros();
+        if (catalog.nodes() > nodesSeen) {
+            gatherUntil = now + GATHER_MICROS;
+        }
+        nodesSeen = catalog.nodes();
+        if (!catalog.charter().formed()
+                || now < gatherUntil
+                || (catalog.version() == plannedVersion && now < planAgainAt)) {
+            return completedFuture(null);
+        }
+        plannedVersion = catalog.version();
+        planAgainAt = now + BLOCKED_MICROS;
+        return isQuiet().thenCompose(quiet -> {
+            if (quiet) {
+                planAgainAt = Long.MAX_VALUE;
+                return completedFuture(new Done());
+            }
+            return surveyor.surveyAll()
+                    .thenCompose(census -> {
+                        noteFullTargets(census);
+                        return plan(node -> census.isUp(node) && census.canSave(node), census::isLed);
+                    })
+                    .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
+        });
+    }
+
+    private void noteFullTargets(Census census) {
+        long now = context.loop().nowMicros();
+        filledAt.values().removeIf(at -> now - at > FILLED_MICROS);
+        for (Holding holding : catalog.holdings()) {
+            holding.newcomers().stream().filter(census::isDiskFull).forEach(node -> filledAt.put(node, now));
+        }
+    }
+
+    private CompletableFuture<Boolean> isQuiet() {
+        return !filledAt.isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
+                ? completedFuture(false)
+                : plan(node -> true, shard -> true).thenApply(plan -> plan.changes.isEmpty());
+    }
+
+    /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
+    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed) {
+        List<Member> members = List.copyOf(catalog.members());
+        List<Holding> holdings = List.copyOf(catalog.holdings());
+        Set<Integer> filled = Set.copyOf(filledAt.keySet());
+        return context.host()
+                .worker(PlacementPlanner.WORKER)
+                .submit(() -> new Plan(
+                        members,
+                        holdings,
+                        new PlacementPlanner(members, holdings, isFit, isLed, filled::contains).plan()));
+    }
+
+    /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */
+    private void carryOut(Draft draft, Plan plan) {
+        if (!plan.members.equals(List.copyOf(catalog.members()))) {
+            return;
+        }
+        Set<Holding> basis = new HashSet<>(plan.holdings);
+        for (Holding holding : plan.changes) {
+            if (basis.contains(catalog.holding(holding.shard()))) {
+                if (holding.isMoving()) {
+                    LOG.info(
+                            "Moving shard {} from nodes {} to {}",
+                            holding.shard(),
+                            holding.replicas(),
+                            holding.target());
+                }
+                draft.put(holding);
+            }
+        }
+    }
+
+    private void admit(Draft draft, CaughtUp caughtUp) {
+        Holding holding = catalog.holding(caughtUp.moved());
+        if (holding != null && !editor.hasChangedSince(caughtUp.edition(), Schema.HOLDING, caughtUp.moved())) {
+            List<Integer> all = Stream.concat(
+                            holding.caughtUp().stream(),
+                            holding.newcomers().stream().filter(caughtUp.nodes()::contains))
+                    .toList();
+            draft.put(new Holding(holding.shard(), holding.replicas(), holding.target(), all));
+        }
+    }
+
+    private void arrive(Draft draft, Arrived arrived) {
+        Holding holding = catalog.holding(arrived.moved());
+        if (holding != null
+                && holding.isMoving()
+                && holding.target().equals(arrived.target())
+                && !editor.hasChangedSince(arrived.edition(), Schema.HOLDING, arrived.moved())) {
+            draft.put(Holding.at(holding.shard(), holding.target()));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+package braid.recovery;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
+import braid.catalog.Fact;
+import braid.catalog.Schema;
+import braid.host.Disk;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.model.Words;
+import braid.raft.Eras;
+import braid.raft.LogPosition;
+import braid.shard.StoredShard;
+import braid.wire.Records;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * What the folder of a stopped node has, and the cluster lacks since a forced recovery. That is a left-out replica's changes after the
+ * point that its {@link Comparison} names, all changes of tables that the catalog has lost, and what only a
+ * {@linkplain LeftOutCatalog left-out catalog} records. Reading it changes nothing, and blocks.
+ */
+public final class LeftOutFolder {
+    /** A table whose name the folder does not know is called by this and its id. */
+    public static final String UNNAMED = "#";
+
+    /**
+     * One replica's missing changes, counted by table.
+     *
+     * @param lastTerm with {@code lastIndex}, where its log ends. Of two nodes' replicas, the one that ends later is the better.
+     */
+    public record MissingChanges(int shard, long lastTerm, long lastIndex, Map<String, Long> tables) {}
+
+    /** A table as one replica means it; {@code kept} if the cluster can read the changes of it that both logs have. */
+    private record Named(int id, String name, boolean kept) {}
+
+    private final Map<String, Fact> facts = new TreeMap<>();
+    private final Map<Integer, Feed> presentTables = new HashMap<>();
+    private final Map<Integer, Feed> ownTables = new HashMap<>();
+    private final List<String> missingRecords = new ArrayList<>();
+    private final List<StoredShard> replicas = new ArrayList<>();
+    private final Map<Integer, Comparison> comparisons;
+    private final boolean catalogWasRecovered;
+    private final int lastSharedTable;
+
+    /** Looks at the catalog and at some shards. */
+    public LeftOutFolder(Disk disk, IntPredicate shards) throws IOException {
+        List<Fact> copy = CatalogCopy.factsOn(disk);
+        if (copy.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "The folder has no sound copy of the catalog. Start its node beside the cluster once, so that it fetches one.");
+        }
+        copy.stream().filter(fact -> !fact.isRemoved()).forEach(fact -> facts.put(fact.key(), fact));
+        LeftOutCatalog.all(facts, Schema.FEED, Stamps.NONE)
+                .forEach(each -> presentTables.put(each.feed().id(), each.feed()));
+        catalogWasRecovered = Edition.of(copy).epoch() != 0;
+        comparisons = Comparison.load(disk);
+        List<StoredShard> stored = StoredShard.allOn(disk);
+        for (StoredShard replica : stored) {
+            int shard = replica.log().shard();
+            if (shard == Catalog.SHARD && isLeftOut(replica)) {
+                LeftOutCatalog own = new LeftOutCatalog(replica.registers(), copy);
+                own.tables().forEach(table -> ownTables.put(table.id(), table));
+                missingRecords.addAll(own.onlyHere());
+            } else if (shard != Catalog.SHARD && shards.test(shard)) {
+                replicas.add(replica);
+            }
+        }
+        lastSharedTable = catalogWasRecovered ? lastSharedTableOf(stored) : Integer.MAX_VALUE;
+    }
+
+    /** Returns those of the wanted shards that the folder has a replica of. */
+    public List<Integer> shards() {
+        return replicas.stream().map(replica -> replica.log().shard()).toList();
+    }
+
+    /** Returns a line for each table, feed, token, revocation and setting that the cluster lacks. */
+    public List<String> missingRecords() {
+        return List.copyOf(missingRecords);
+    }
+
+    /** Returns the left-out shards that the node has not compared with the cluster's. Of those, only lost tables can be read. */
+    public List<Integer> uncompared() {
+        return replicas.stream()
+                .filter(this::isUncompared)
+                .map(replica -> replica.log().shard())
+                .toList();
+    }
+
+    /** Reads all the missing changes, and counts them. */
+    public List<MissingChanges> count() throws IOException {
+        List<MissingChanges> all = new ArrayList<>();
+        for (StoredShard replica : replicas) {
+            Map<String, Long> counts = new TreeMap<>();
+            for (Named table : tablesOf(replica)) {
+                read(replica, table, run -> counts.merge(table.name, (long) run.count(), Long::sum));
+            }
+            LogPosition end = replica.log().end();
+            if (!counts.isEmpty()) {
+                all.add(new MissingChanges(replica.log().shard(), end.term(), end.index(), counts));
+            }
+        }
+        return all;
+    }
+
+    /** Hands over a table's missing changes, shard by shard, and so each partition's in the order in which they were saved. */
+    public void read(String name, Consumer<Run> use) throws IOException {
+        Map<StoredShard, Named> sources = replicasOf(name);
+        if (sources.entrySet().stream().anyMatch(source -> source.getValue().kept && isUncompared(source.getKey()))) {
+            throw notCompared();
+        }
+        for (Map.Entry<StoredShard, Named> source : sources.entrySet()) {
+            read(source.getKey(), source.getValue(), use);
+        }
+    }
+
+    /** Does the same with all that the folder has of a table, for a node that cannot compare its logs with the cluster's. */
+    public void readAll(String name, Consumer<Run> use) throws IOException {
+        for (Map.Entry<StoredShard, Named> source : replicasOf(name).entrySet()) {
+            source.getKey().read(source.getValue().id, Stamps.NONE, use);
+        }
+    }
+
+    private Map<StoredShard, Named> replicasOf(String name) {
+        Map<StoredShard, Named> sources = new LinkedHashMap<>();
+        replicas.forEach(replica -> tablesOf(replica).stream()
+                .filter(table -> table.name.equals(name))
+                .forEach(table -> sources.put(replica, table)));
+        if (sources.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "The folder has no changes of a table '%s'. Leave out --table to see what it has.".formatted(name));
+        }
+        return sources;
+    }
+
+    /** Returns the refusal to guess what the cluster lacks of the {@link #uncompared} shards. */
+    public BraidException notCompared() {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("The node has not compared %s with the cluster, so it is not known what the cluster lacks there. Start the node, with"
+                                + " some room on its disk, while those shards have leaders. It stops again if it has anything to salvage.")
+                        .formatted(Words.shards(uncompared())));
+    }
+
+    private void read(StoredShard replica, Named table, Consumer<Run> use) throws IOException {
+        Comparison comparison = comparisons.get(replica.log().shard());
+        if (!table.kept) {
+            replica.read(table.id, Stamps.NONE, use);
+        } else if (isLeftOut(replica) && comparison != null && !isUncompared(replica) && comparison.isLacking()) {
+            replica.read(table.id, comparison.keptThrough(), use);
+        }
+    }
+
+    private List<Named> tablesOf(StoredShard replica) {
+        // A recovered catalog may have given the id of a table that it had lost to another.
+        int lastCertain = catalogWasRecovered && isLeftOut(replica)
+                ? Math.min(
+                        lastSharedTable,
+                        successionOf(replica)
+                                .lastTableKnownTo(replica.log().end().term()))
+                : Integer.MAX_VALUE;
+        return replica.tables().stream()
+                .map(id -> name(id, id <= lastCertain, isLeftOut(replica)))
+                .toList();
+    }
+
+    /**
+     * Returns the highest id of a table with a change that both histories have. No catalog gives such an id, or a lower one, to another
+     * table. Of a higher one nothing is sure, since this node may have followed a recovery that the cluster never heard of.
+     */
+    private int lastSharedTableOf(List<StoredShard> stored) throws IOException {
+        int last = 0;
+        for (StoredShard replica : stored) {
+            Comparison comparison = comparisons.get(replica.log().shard());
+            long shared = comparison == null || isUncompared(replica) ? Stamps.NONE : comparison.keptThrough();
+            List<Integer> tables = replica.tables();
+            for (int i = tables.size() - 1; i >= 0 && tables.get(i) > last; i--) {
+                // Any other replica may just have been copied from the cluster.
+                if (isLeftOut(replica) && replica.hasChangeThrough(tables.get(i), shared)) {
+                    last = tables.get(i);
+                }
+            }
+        }
+        return last;
+    }
+
+    private Named name(int id, boolean idIsCertain, boolean leftOut) {
+        Feed present = presentTables.get(id);
+        Feed own = ownTables.get(id);
+        if (present != null && ((own != null && leftOut) ? own.identity() == present.identity() : idIsCertain)) {
+            return new Named(id, present.name(), true);
+        }
+        if (own != null) {
+            return new Named(id, own.name(), false);
+        }
+        // An id that occurs where the logs agree is never used again. Without a recovery, an unknown id is only newer
+        // than the copy.
+        return new Named(id, UNNAMED + id, present != null || !catalogWasRecovered);
+    }
+
+    /** Besides a replica of an era that has ended, that is one of a higher era for which the node has stopped. */
+    private boolean isLeftOut(StoredShard replica) {
+        long term = replica.log().term();
+        Comparison comparison = comparisons.get(replica.log().shard());
+        Succession succession = successionOf(replica);
+        boolean stoppedFor = comparison != null
+                && Eras.of(comparison.term()) != Eras.of(term)
+                && (term < comparison.term() || succession.lacks(term));
+        return replica.log().end().index() > 0 && (succession.hasEnded(term) || stoppedFor);
+    }
+
+    private boolean isUncompared(StoredShard replica) {
+        Comparison comparison = comparisons.get(replica.log().shard());
+        return isLeftOut(replica)
+                && (comparison == null || successionOf(replica).hasEnded(comparison.term()));
+    }
+
+    private Succession successionOf(StoredShard replica) {
+        Fact fact = facts.get(Succession.KIND.key(replica.log().shard()));
+        return fact == null ? Succession.NONE : Records.decode(Succession.class, fact.value());
+    }
+}

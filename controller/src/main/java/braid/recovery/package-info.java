@@ -1,0 +1,12 @@
+/**
+ * Forced recoveries and restores. {@code ShardRecovery} previews and applies a recovery, and {@code Restores} records
+ * a start from a backup. Afterwards the {@code ReplicaDisposer} deals with replicas that were left out, the
+ * {@code ShardFinder}, {@code LostRecoveries} and {@code LostMoves} report what the catalog has lost, and {@code Ids}
+ * keeps lost ids out of use.
+ *
+ * <p>May use: protocol, catalog, history, metadata, partition, peer, placement, raft, replication, shard.
+ */
+@NullMarked
+package braid.recovery;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,301 @@
+package braid.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.catalog.Catalog;
+import braid.control.ForcedRecovery;
+import braid.control.StoppedNodes;
+import braid.control.TestCluster;
+import braid.metadata.ConsentWait;
+import braid.model.Table;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.shard.Command;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a node that a forced recovery has left out asks for consent, and what a consent covers. */
+class ConsentTest {
+    private final TestCluster cluster = TestCluster.of(3);
+    private final Table orders =
+            cluster.await(cluster.admin.createTable("orders", 48)).tables().get(0);
+
+    @Test
+    void itCoversNoShardThatWasLeftOutAfterTheSalvage() {
+        writeWithoutNodeZero(keyIn(0), keyIn(1));
+        recover(Catalog.SHARD);
+        recover(0);
+        cluster.start(1);
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(0))));
+
+        recover(1);
+        StoppedNodes.giveUp(cluster, 1);
+
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(1))));
+    }
+
+    @Test
+    void itEndsWhenTheNodeHasRejoinedThoughItsProcessRunsOn() {
+        writeWithoutNodeZero("first");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.start(2);
+        StoppedNodes.giveUp(cluster, 1, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut("db0", node));
+        cluster.await(cluster.connect(1).writer().put("orders", "second", "v"));
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut("client", node));
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.world.network().heal();
+
+        StoppedNodes.await(cluster, 1, 2);
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("second")));
+    }
+
+    @Test
+    void aFileThatWasLeftBeforeTheNodeHadStoppedIsNone() {
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
+    @Test
+    void norIsItOneOnAFullDiskUntilTheNodeHasStopped() {
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.host(1).disk().fill(100_000);
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"db1:7400", "db1:7500"})
+    void aNodeThatWasRemovedMeanwhileCanBeSalvaged(String address) {
+        writeWithoutNodeZero("lost");
+        var admin = cluster.connect(0).admin();
+        cluster.await(ForcedRecovery.ofAll(admin));
+        cluster.start(3);
+        cluster.start(4);
+        cluster.runFor(10_000);
+        cluster.await(admin.remove(1));
+        cluster.awaitStatus(status -> status.nodes().size() == 4);
+
+        cluster.start(cluster.config(1, address, cluster.founders()));
+
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+        assertThat(ConsentWait.of(cluster.copy(0), 1)).isNull();
+        StoppedNodes.giveUp(cluster, 1);
+        cluster.runFor(5_000);
+        assertThat(cluster.refusals.get("db1")).hasMessageContaining("was removed");
+    }
+
+    @Test
+    void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
+        cluster.writeNoise("orders", 500);
+        var disk = cluster.host(0).disk();
+        int leader = cluster.node(0).shards().get(0).replica().leader();
+        cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
+        cluster.runFor(5_000);
+        String file = disk.list("history.0.").get(0);
+        Bytes onlySoundCopy = cluster.readFile(1, file);
+        cluster.kill(0, 1, 2);
+        cluster.host(0).restart();
+        cluster.host(0).disk().delete(file);
+        cluster.start(0);
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.runFor(30_000);
+
+        assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
+        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
+    }
+
+    @Test
+    void noneIsNeededForEntriesThatALaterLeaderHadOverruled() {
+        cluster.awaitStatus(ClusterStatus::healthy);
+        int shard = cluster.status().shards().stream()
+                .filter(each -> each.shard() >= 0 && each.leader() == 1)
+                .findFirst()
+                .orElseThrow()
+                .shard();
+        var client = cluster.connect(1);
+        cluster.await(client.writer().put("orders", keyIn(shard), "committed"));
+        long committed = cluster.node(1).shards().get(shard).lastLoggedChange();
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!from.equals("db1") || cluster.node(1).shards().get(shard).lastLoggedChange() == committed) {
+                forward.accept(envelope, 0);
+            }
+        });
+        var unused = client.writer().put("orders", keyIn(shard), "never committed");
+        cluster.runFor(100);
+        assertThat(cluster.node(1).shards().get(shard).lastLoggedChange()).isGreaterThan(committed);
+        client.close();
+        cluster.kill(1);
+        cluster.world.network().intercept(null);
+        cluster.await(cluster.connect(0).writer().put("orders", keyIn(shard), "in its place"));
+        cluster.runFor(1_000);
+        cluster.kill(2);
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.start(2);
+
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(cluster.refusals).isEmpty();
+    }
+
+    @Test
+    void aSalvageDoesNotGuessWhereTheComparisonIsLost() throws IOException {
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        StoppedNodes.await(cluster, 1);
+        cluster.host(1).restart();
+        cluster.host(1).disk().flipBit("left-out", 20);
+
+        LeftOutFolder folder = new LeftOutFolder(cluster.host(1).disk(), shard -> true);
+
+        assertThatThrownBy(() -> folder.read("orders", run -> {})).hasMessageContaining("has not compared shard");
+    }
+
+    @Test
+    void changesAreSalvagedUnderTheirOwnTableThoughAnotherHasItsIdNow() {
+        cluster.runFor(1_000);
+        cluster.kill(0);
+        int id = cluster.await(cluster.connect(1).admin().createTable("payroll", 4))
+                .id();
+        cluster.await(cluster.connect(1).writer().put("payroll", "salary", "v"));
+        writeWithoutNodeZero();
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        assertThat(cluster.await(cluster.connect(0).admin().createTable("newsletter", 4))
+                        .id())
+                .isEqualTo(id);
+
+        cluster.start(1);
+        StoppedNodes.await(cluster, 1);
+
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("payroll", List.of("salary")));
+    }
+
+    @Test
+    void theClusterTellsOfANodeThatWaitsForItUntilThatHasRejoined() {
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.start(2);
+        StoppedNodes.await(cluster, 1, 2);
+
+        assertThat(cluster.status().problems())
+                .filteredOn(problem -> problem.contains("braid node salvage"))
+                .hasSize(2);
+        assertThat(cluster.await(cluster.client.call(new Diagnose())).findings())
+                .filteredOn(finding -> finding.subject().startsWith("node "))
+                .extracting(Finding::ailment)
+                .containsExactly(Ailment.AWAITS_CONSENT, Ailment.AWAITS_CONSENT);
+        assertThat(waitingByTheMetric()).isEqualTo(2);
+
+        StoppedNodes.giveUp(cluster, 1, 2);
+        cluster.wipe(2);
+        cluster.start(2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(waitingByTheMetric()).isZero();
+    }
+
+    /** To such a majority the survivor only seems dead. */
+    @Test
+    void aMajorityThatIsCutOffGoesOnTakingWritesWhichOnlyASalvageGetsOut() {
+        cluster.runFor(1_000);
+        List.of("db1", "db2")
+                .forEach(node -> List.of("db0", "client")
+                        .forEach(other -> cluster.world.network().cut(node, other)));
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.world.network().heal();
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut(node, "db0"));
+        cluster.await(cluster.connect(1).writer().put("orders", "late", "v"));
+
+        cluster.world.network().heal();
+
+        StoppedNodes.await(cluster, 1, 2);
+        assertThat(cluster.readAll("orders")).isEmpty();
+        assertThat(StoppedNodes.salvage(cluster, 2).keys()).isEqualTo(Map.of("orders", List.of("late")));
+    }
+
+    @Test
+    void aSettingThatASecondRecoveryOfTheCatalogLostIsListed() {
+        writeWithoutNodeZero();
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.start(2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        cluster.kill(0);
+        var admin = cluster.connect(1).admin();
+        cluster.await(admin.previewSettings(Duration.ofDays(2), null, null).thenCompose(admin::changeSettings));
+        writeWithoutNodeZero();
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+
+        StoppedNodes.await(cluster, 1);
+        assertThat(StoppedNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
+    }
+
+    private long waitingByTheMetric() {
+        return cluster.node(0).context().counters().read().stream()
+                .filter(counter -> counter.name().equals("nodes_awaiting_consent"))
+                .findAny()
+                .orElseThrow()
+                .value();
+    }
+
+    /** Ends with only node 0 running. */
+    private void writeWithoutNodeZero(String... keys) {
+        cluster.runFor(1_000);
+        cluster.kill(0);
+        List.of(keys).forEach(key -> cluster.await(cluster.connect(1).writer().put("orders", key, "v")));
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(4_000);
+    }
+
+    private void recover(int shard) {
+        cluster.await(ForcedRecovery.ofShard(cluster.connect(0).admin(), shard));
+    }
+
+    private String keyIn(int shard) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "key" + i)
+                .filter(key -> orders.shardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+}

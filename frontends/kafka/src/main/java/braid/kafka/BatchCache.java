@@ -1,0 +1,138 @@
+package braid.kafka;
+
+import braid.host.Loop;
+import braid.host.real.MemoryBudget;
+import braid.kafka.Claims.Claim;
+import braid.model.PageReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The record batches that all consumers of this node share, live or behind. It uses what the connections leave of the
+ * memory budget. It knows where every consumer is, so it first drops the batch that will be needed last.
+ */
+final class BatchCache {
+    /** How long a batch stays that no known consumer is coming to. */
+    private static final long KEEP_MICROS = 1_000_000;
+
+    private static final int CHUNK_OVERHEAD_BYTES = 256;
+
+    /** After a forced recovery, nothing that was read before it is given to a new claim. */
+    private record Key(int feed, int stream, int recoveries) {}
+
+    /** A batch, and about how many bytes the nearest consumer behind it must read first. */
+    record Ranked(Partition partition, Chunk chunk, double distance) {}
+
+    final Broker broker;
+    final Loop loop;
+    final Encoder encoder = new Encoder();
+    final ReadAheads readAheads;
+
+    /** Where all fillers expand their pages. A reader's own buffer would keep the size of its largest page. */
+    final PageReader pages = new PageReader();
+
+    private final MemoryBudget budget;
+    private final Map<Key, Partition> partitions = new LinkedHashMap<>();
+    private final Set<Fetch> due = new LinkedHashSet<>();
+
+    /** The fillers beyond each partition's first, in the order of opening. */
+    private final Set<CacheFiller> extra = new LinkedHashSet<>();
+
+    private final Set<Partition> turnedAway = new LinkedHashSet<>();
+    private long bytes;
+    private boolean shrinking;
+
+    BatchCache(Broker broker) {
+        this.broker = broker;
+        this.loop = broker.loop;
+        this.budget = broker.budget;
+        this.readAheads = new ReadAheads(loop, budget.limit());
+    }
+
+    Partition partition(Claim claim) {
+        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries());
+        Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
+        partition.onEnd(claim.end());
+        return partition;
+    }
+
+    /** The pages of many streams arrive together. Waiting for the end of the turn makes them one reply. */
+    void wakeSoon(Fetch fetch) {
+        if (due.isEmpty()) {
+            loop.execute(() -> {
+                List<Fetch> woken = List.copyOf(due);
+                due.clear();
+                woken.forEach(Fetch::attempt);
+            });
+        }
+        due.add(fetch);
+    }
+
+    /** Makes room only in a later turn, since a fetch borrows its batches until its reply is written. */
+    void onEncoded(Chunk chunk) {
+        bytes += chunk.size() + CHUNK_OVERHEAD_BYTES;
+        if (bytes > room() && !shrinking) {
+            shrinking = true;
+            loop.execute(this::shrink);
+        }
+    }
+
+    void release(Chunk chunk) {
+        bytes -= chunk.size() + CHUNK_OVERHEAD_BYTES;
+        chunk.bytes().release();
+    }
+
+    /** Counts a further filler of a partition, or returns false if it must wait for its turn. */
+    boolean admit(CacheFiller filler) {
+        if (!extra.isEmpty() && extra.size() * CacheFiller.BYTES > budget.limit() / 2) {
+            turnedAway.add(filler.partition);
+            return false;
+        }
+        return extra.add(filler);
+    }
+
+    /** Returns whether a filler is counted as a further one of its partition. */
+    boolean isFurther(CacheFiller filler) {
+        return extra.contains(filler);
+    }
+
+    void forget(CacheFiller filler) {
+        extra.remove(filler);
+    }
+
+    void sweep() {
+        extra.stream()
+                .filter(CacheFiller::hasHadItsTurn)
+                .limit(turnedAway.size())
+                .toList()
+                .forEach(CacheFiller::close);
+        turnedAway.clear();
+        readAheads.sweep();
+        shrink();
+        partitions.values().removeIf(partition -> !partition.sweep());
+    }
+
+    private long room() {
+        return Math.max(budget.limit() / 8, budget.limit() - budget.used() - extra.size() * CacheFiller.BYTES);
+    }
+
+    private void shrink() {
+        shrinking = false;
+        long room = room();
+        long target = bytes > room ? room - room / 8 : room; // With some to spare, since ranking takes time.
+        long oldBefore = loop.nowMicros() - KEEP_MICROS;
+        List<Ranked> ranking = new ArrayList<>();
+        partitions.values().forEach(partition -> partition.rank(ranking));
+        ranking.sort(Comparator.comparingDouble(Ranked::distance).reversed());
+        for (Ranked each : ranking) {
+            if (bytes > target || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
+                each.partition.drop(each.chunk);
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package braid.kafka;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The groups that this frontend coordinates. One is read when a request names it, and let go when it is empty or moves.
+ */
+final class KafkaCoordinator {
+    /** Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. */
+    private record Key(String owner, String name) {}
+
+    private final Loop loop;
+    private final CoordinatorLocator directory;
+    private final Map<Key, StoredGroup> groups = new LinkedHashMap<>();
+
+    KafkaCoordinator(Loop loop, CoordinatorLocator directory) {
+        this.loop = loop;
+        this.directory = directory;
+    }
+
+    void sweep() {
+        new LinkedHashMap<>(groups).forEach((key, stored) -> {
+            if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(key.name)) {
+                groups.remove(key, stored);
+                stored.close();
+            } else {
+                stored.sweep();
+            }
+        });
+    }
+
+    /** Returns an owner's group if it is in use here, and reads nothing. */
+    Optional<Group> inUse(String owner, String name) {
+        return Optional.ofNullable(groups.get(new Key(owner, name)))
+                .filter(stored -> !stored.hasFailed() && !stored.isIdle())
+                .map(stored -> stored.group);
+    }
+
+    CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {
+        Key key = new Key(caller.owner, name);
+        StoredGroup known = groups.get(key);
+        if (known != null && caller.mayUseGroups && !known.hasFailed() && !known.isIdle()) {
+            return CompletableFuture.completedFuture(known);
+        }
+        return directory
+                .refresh()
+                .thenCompose(brokers -> directory.coordinates(name)
+                        ? caller.client.call(new ReadKafkaGroup(name))
+                        : CompletableFuture.failedFuture(elsewhere()))
+                .whenComplete((record, refusal) -> caller.mayUseGroups |= refusal == null)
+                .thenCompose(record -> ticketFor(caller, name, record)
+                        .thenApply(ticket -> groups.compute(key, (same, present) -> {
+                            if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {
+                                return present;
+                            }
+                            if (present != null) {
+                                present.close();
+                            }
+                            return new StoredGroup(
+                                    loop, broker.context::newShare, caller.client, broker.own, name, record, ticket);
+                        })));
+    }
+
+    /** A group that exists is guarded by its revision. */
+    private static CompletableFuture<GroupTicket> ticketFor(Caller caller, String name, KafkaGroup record) {
+        return record.revision() == 0
+                ? caller.client.call(new GetGroupTicket(name))
+                : CompletableFuture.completedFuture(GroupTicket.NONE);
+    }
+
+    static BraidException elsewhere() {
+        return new BraidException(ErrorCode.NOT_LEADER, "Another node coordinates the group.");
+    }
+}

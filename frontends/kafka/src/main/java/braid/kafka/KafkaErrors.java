@@ -1,0 +1,86 @@
+package braid.kafka;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Braid's errors in Kafka's words. Each is chosen for what clients then do, and some never appear:
+ *
+ * <ul>
+ *   <li>{@code OFFSET_OUT_OF_RANGE}, for a fetch, makes a default consumer jump to the end without a word.
+ *   <li>{@code OUT_OF_ORDER_SEQUENCE_NUMBER} and {@code UNKNOWN_PRODUCER_ID} make a producer renumber batches that may
+ *       be saved already.
+ * </ul>
+ */
+final class KafkaErrors {
+    private KafkaErrors() {}
+
+    /** Turns a refusal into an answer. Anything else stays a failure. */
+    static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, Function<BraidException, T> answer) {
+        return future.exceptionally(failure -> {
+            if (Futures.cause(failure) instanceof BraidException refusal) {
+                return answer.apply(refusal);
+            }
+            throw new CompletionException(Futures.cause(failure));
+        });
+    }
+
+    static Errors ofTopic(BraidException why) {
+        return switch (why.code()) {
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case INVALID_ARGUMENT -> Errors.INVALID_TOPIC_EXCEPTION;
+            case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+            case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case CLOSED -> Errors.LEADER_NOT_AVAILABLE;
+            default -> why.isRetryable() ? Errors.LEADER_NOT_AVAILABLE : Errors.UNKNOWN_SERVER_ERROR;
+        };
+    }
+
+    /** The name of the last one misleads, but it is the error that every client reports and none resets on. */
+    static Errors ofReading(BraidException why) {
+        return switch (why.code()) {
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case CLOSED -> Errors.NOT_LEADER_OR_FOLLOWER;
+            default -> why.isRetryable() ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.TOPIC_AUTHORIZATION_FAILED;
+        };
+    }
+
+    /**
+     * Only clients that are known to report {@code INVALID_PRODUCER_EPOCH} get it. franz-go would tell its program nothing, and send
+     * the batch again in a new epoch, for ever.
+     */
+    static Errors ofWriting(BraidException why, Call<?> call) {
+        return why.code() == ErrorCode.WRITER_FORGOTTEN && !call.isFromJava() && !call.isFromLibrdkafka()
+                ? Errors.UNKNOWN_SERVER_ERROR
+                : ofWriting(why);
+    }
+
+    static Errors ofWriting(BraidException why) {
+        return switch (why.code()) {
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_RECORD;
+            case ALREADY_EXISTS -> Errors.DUPLICATE_SEQUENCE_NUMBER; // Saved long ago; the Java client reports success.
+            case WRITER_FORGOTTEN -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved; final, and the producer goes on.
+            case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
+            case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
+            case OUT_OF_ORDER -> Errors.NOT_ENOUGH_REPLICAS; // Not saved; send it again, unchanged.
+            default -> Errors.REQUEST_TIMED_OUT; // Perhaps saved; send it again, unchanged.
+        };
+    }
+
+    static Errors ofGroup(BraidException why) {
+        return switch (why.code()) {
+            case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_GROUP_ID;
+            case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
+            case TOO_LARGE -> Errors.GROUP_MAX_SIZE_REACHED;
+            case UNAUTHENTICATED, FORBIDDEN -> Errors.GROUP_AUTHORIZATION_FAILED;
+            default -> Errors.NOT_COORDINATOR;
+        };
+    }
+}

@@ -1,0 +1,210 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.host.real.Address;
+import braid.kafka.Member.Profile;
+import braid.kafka.Member.Protocol;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.KafkaChecks.DrawLine;
+import braid.protocol.KafkaChecks.StampBarrier;
+import braid.protocol.KafkaProtocol.FindBrokers;
+import braid.wire.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+
+/** The requests by which consumers find their {@link Group}, and come and go. */
+final class MembershipRequests {
+    private static final int MIN_SESSION_MILLIS = 1000;
+    private static final int MAX_SESSION_MILLIS = 1_800_000;
+
+    private MembershipRequests() {}
+
+    static CompletableFuture<FindCoordinatorResponseData> findCoordinator(Call<FindCoordinatorRequestData> call) {
+        FindCoordinatorResponseData reply = new FindCoordinatorResponseData();
+        if (call.request().keyType() != CoordinatorType.GROUP.id()) {
+            call.complain("has a transactional.id, and Braid has no transactions.");
+            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+                    .setErrorMessage("Braid has no transactions."));
+        }
+        // With a coordinator, librdkafka asks for metadata, and gives that up for minutes if its token is suspended.
+        CompletableFuture<?> served = call.broker().context.isSecured()
+                ? call.caller().client.call(new FindBrokers())
+                : completedFuture(null);
+        return served.thenCompose(yes -> call.broker().directory.refresh()).thenApply(brokers -> {
+            var coordinator =
+                    CoordinatorLocator.coordinatorOf(brokers, call.request().key());
+            Address address = Address.parse(coordinator.address());
+            return reply.setNodeId(coordinator.node()).setHost(address.host()).setPort(address.port());
+        });
+    }
+
+    static CompletableFuture<JoinGroupResponseData> join(Call<JoinGroupRequestData> call) {
+        JoinGroupRequestData request = call.request();
+        if (request.sessionTimeoutMs() < MIN_SESSION_MILLIS || request.sessionTimeoutMs() > MAX_SESSION_MILLIS) {
+            return completedFuture(Member.joinRefusal(request.memberId(), Errors.INVALID_SESSION_TIMEOUT));
+        }
+        RandomGenerator random = call.broker().loop.random();
+        boolean hasId = !request.memberId().isEmpty();
+        String id = hasId
+                ? request.memberId()
+                : call.head().clientId() + "-" + new UUID(random.nextLong(), random.nextLong());
+        if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
+            // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
+            call.connection().offeredMemberId = id;
+            return completedFuture(Member.joinRefusal(id, Errors.MEMBER_ID_REQUIRED));
+        }
+        boolean isNew = !hasId || id.equals(call.connection().offeredMemberId);
+        if (isNew) {
+            call.connection().offeredMemberId = "";
+        }
+        List<Protocol> protocols = request.protocols().stream()
+                .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
+                .toList();
+        Profile profile = new Profile(
+                id,
+                request.groupInstanceId(),
+                call.head().clientId(),
+                call.connection().host(),
+                request.sessionTimeoutMs(),
+                request.rebalanceTimeoutMs() < 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
+                protocols,
+                SkipGuard.isNeededFor(call, protocols));
+        Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
+        CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
+        CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
+        return KafkaErrors.orElse(
+                line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
+                        request.groupId(),
+                        stored -> tellOfLoss(call, stored, profile, drawn, now)
+                                .thenCompose(error -> error == Errors.NONE
+                                        ? stored.join(profile, request.protocolType(), drawn, isNew)
+                                        : completedFuture(refuse.apply(error))),
+                        refuse))),
+                why -> {
+                    if (!why.isRetryable()) {
+                        call.complain("cannot use group '" + request.groupId() + "': " + why.getMessage());
+                    }
+                    return refuse.apply(KafkaErrors.ofGroup(why));
+                });
+    }
+
+    /**
+     * A consumer that joins forgets the position which would show whether it has processed records that are gone. So it is
+     * refused until its group has been told. A kafka-go program that waits in a commit meanwhile sees only the error of that.
+     */
+    private static CompletableFuture<Errors> tellOfLoss(
+            Call<JoinGroupRequestData> call,
+            StoredGroup stored,
+            Profile profile,
+            StampBarrier line,
+            GroupTicket ticket) {
+        KafkaConnection connection = call.connection();
+        connection.refusesCommits = false;
+        if (!ticket.hasNews()) {
+            return completedFuture(Errors.NONE);
+        }
+        var news = new LossNotices.News(call.caller().owner, call.request().groupId(), ticket.news());
+        if (call.broker().lossNotices.hasArrived(news, connection)) {
+            connection.refusesCommits = profile.isKafkaGo();
+            return stored.onTold().thenApply(noted -> Errors.NONE);
+        }
+        call.complain("is told that group '" + call.request().groupId()
+                + "' may have processed records which a restore or a forced recovery gave up. A later join is accepted."
+                + (stored.exists()
+                        ? ""
+                        : " If the group is new, run 'braid group accept-new', and then drop the group."));
+        if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
+            stored.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
+        }
+        return stored.settle().thenCompose(written -> call.awaited()).thenApply(waits -> {
+            call.broker().lossNotices.onRefused(news, connection, profile.isKafkaGo());
+            return Errors.TOPIC_AUTHORIZATION_FAILED;
+        });
+    }
+
+    static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {
+        SyncGroupRequestData request = call.request();
+        if (request.assignments().stream()
+                        .mapToLong(each -> each.assignment().length)
+                        .sum()
+                > Group.MAX_BYTES) {
+            return completedFuture(Member.syncRefusal(Errors.GROUP_MAX_SIZE_REACHED));
+        }
+        Map<String, Bytes> assignments = new HashMap<>();
+        request.assignments().forEach(each -> assignments.put(each.memberId(), Bytes.of(each.assignment())));
+        return call.withGroup(
+                request.groupId(),
+                stored -> stored.group
+                        .sync(request.memberId(), request.groupInstanceId(), request.generationId(), assignments)
+                        .thenApply(answer -> {
+                            if (answer.errorCode() == Errors.GROUP_MAX_SIZE_REACHED.code()) {
+                                stored.whyClosed()
+                                        .ifPresent(why ->
+                                                call.complain("cannot use group '" + request.groupId() + "': " + why));
+                            }
+                            return answer;
+                        }),
+                Member::syncRefusal);
+    }
+
+    static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {
+        HeartbeatRequestData request = call.request();
+        Function<Errors, HeartbeatResponseData> reply = error -> new HeartbeatResponseData().setErrorCode(error.code());
+        return call.withGroup(
+                request.groupId(),
+                stored -> {
+                    stored.watchTopics(call.caller());
+                    stored.watchOffsets(call, request.memberId());
+                    return completedFuture(reply.apply(stored.group.heartbeat(
+                            request.memberId(), request.groupInstanceId(), request.generationId())));
+                },
+                reply);
+    }
+
+    static CompletableFuture<LeaveGroupResponseData> leave(Call<LeaveGroupRequestData> call) {
+        return call.withGroup(
+                call.request().groupId(),
+                stored -> {
+                    LeaveGroupResponseData reply = leave(call.request(), stored.group);
+                    return stored.settle().thenApply(done -> reply);
+                },
+                error -> new LeaveGroupResponseData().setErrorCode(error.code()));
+    }
+
+    /** Early versions name one member, and later ones a list. */
+    private static LeaveGroupResponseData leave(LeaveGroupRequestData request, Group group) {
+        LeaveGroupResponseData reply = new LeaveGroupResponseData();
+        if (request.members().isEmpty()) {
+            return reply.setErrorCode(group.leave(request.memberId(), null).code());
+        }
+        request.members()
+                .forEach(member -> reply.members()
+                        .add(new MemberResponse()
+                                .setMemberId(member.memberId())
+                                .setGroupInstanceId(member.groupInstanceId())
+                                .setErrorCode(group.leave(member.memberId(), member.groupInstanceId())
+                                        .code())));
+        return reply;
+    }
+}

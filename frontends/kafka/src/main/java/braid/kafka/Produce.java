@@ -1,0 +1,265 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.kafka.Decoder.Decoded;
+import braid.kafka.KeyOrder.Sent;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.server.Assurance;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One produce request. An idempotent producer's batches go through an intake, which checks their sequence numbers; all
+ * others go to their connection's {@link WriteQueue}. The answer names an offset only for a pinned table. In any
+ * other, a batch's keys scatter.
+ */
+final class Produce {
+    private static final long FAR_BELOW_ZERO = Long.MIN_VALUE / 2;
+
+    private static final long MEMORY_PAUSE_MICROS = 20_000;
+
+    /** A producer must get its answer before it hangs up, or it would send again what is saved in part. */
+    private static final long MAX_PATIENCE_MILLIS = 15_000;
+
+    /** What a plain producer's change takes beyond its bytes, in its part and its shard's answer. */
+    private static final long WRITE_BYTES = 32;
+
+    private final Call<ProduceRequestData> call;
+    private final ProduceResponseData reply = new ProduceResponseData();
+    private final List<CompletableFuture<Void>> outcomes = new ArrayList<>();
+
+    private Produce(Call<ProduceRequestData> call) {
+        this.call = call;
+    }
+
+    static CompletableFuture<InitProducerIdResponseData> newProducer(Call<InitProducerIdRequestData> call) {
+        InitProducerIdResponseData reply = new InitProducerIdResponseData();
+        if (call.request().transactionalId() != null) {
+            call.complain("has a transactional.id, and Braid has no transactions.");
+            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+        }
+        return KafkaErrors.orElse(
+                call.caller().client.call(new NewProducer()).thenApply(made -> reply.setProducerId(made.id())),
+                why -> reply.setErrorCode(
+                        (why.isRetryable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.CLUSTER_AUTHORIZATION_FAILED)
+                                .code()));
+    }
+
+    static CompletableFuture<ProduceResponseData> start(Call<ProduceRequestData> call) {
+        call.requireFew(call.request().topicData(), TopicProduceData::partitionData);
+        String first = call.request().topicData().stream()
+                .findFirst()
+                .map(TopicProduceData::name)
+                .orElse("");
+        call.connection().onWrite(first, call.request().acks() != 0);
+        Produce production = new Produce(call);
+        CompletableFuture<Void> handedOver = completedFuture(null);
+        for (TopicProduceData topic : call.request().topicData()) {
+            TopicProduceResponse answers = new TopicProduceResponse().setName(topic.name());
+            production.reply.responses().add(answers);
+            for (PartitionProduceData data : topic.partitionData()) {
+                var answer =
+                        new PartitionProduceResponse().setIndex(data.index()).setBaseOffset(production.noOffset());
+                answers.partitionResponses().add(answer);
+                handedOver = production.handOver(topic.name(), data, answer, handedOver);
+            }
+        }
+        call.connection().beforeReply(() -> call.connection().rewinds.onReply(production.reply));
+        return handedOver
+                .thenRun(() -> {
+                    if (!call.caller().outbox.isCrowded()) {
+                        call.connection().letNextStart();
+                    }
+                })
+                .thenCompose(inOrder -> Futures.all(production.outcomes))
+                .thenApply(done -> production.reply);
+    }
+
+    /** Only Java's client keeps -1 for a whole batch. librdkafka counts up from it, into other records' offsets. */
+    private long noOffset() {
+        return call.isFromJava() ? -1 : FAR_BELOW_ZERO;
+    }
+
+    /** Completes once the batch has its place in the order of writes, after the previous one, or is refused. */
+    private CompletableFuture<Void> handOver(
+            String topic,
+            PartitionProduceData data,
+            PartitionProduceResponse answer,
+            CompletableFuture<Void> previous) {
+        Function<BraidException, Void> refuse = why -> {
+            refuse(topic, answer, why);
+            return null;
+        };
+        Assurance assurance = new Assurance(call.broker().context);
+        call.connection()
+                .beforeReply(() -> Optional.ofNullable(assurance.doubt())
+                        .filter(doubt -> answer.errorCode() == Errors.NONE.code())
+                        .ifPresent(doubt -> refuse(topic, answer, doubt)));
+        return KafkaErrors.orElse(
+                previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
+                        .thenCompose(feed -> saveInTurn(
+                                feed,
+                                data,
+                                assurance,
+                                saved -> outcomes.add(KafkaErrors.orElse(
+                                        saved.thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
+                refuse);
+    }
+
+    private CompletableFuture<Void> saveInTurn(
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+        if (!table.isTable()) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "'" + table.name() + "' is a feed, which can only be read. Write to one of its tables.");
+        }
+        return call.connection().writes.awaitTurn().thenCompose(turn -> {
+            CompletableFuture<?> obstacle;
+            try {
+                obstacle = trySave(table, data, assurance, onStarted);
+            } catch (BraidException refusal) {
+                // The memory budget paces the batches that are taken. One that is refused may have cost as much.
+                return Broker.pause(call.broker().loop, 0)
+                        .thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
+            }
+            return obstacle == null
+                    ? completedFuture(null)
+                    : obstacle.thenCompose(gone -> saveInTurn(table, data, assurance, onStarted));
+        });
+    }
+
+    /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
+    private @Nullable CompletableFuture<?> trySave(
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+        Broker broker = call.broker();
+        if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
+        }
+        if (broker.budget.isExhausted()) {
+            return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
+        }
+        Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        if (decoded.batch().hasProducerId()) {
+            call.connection().handover.onIdempotentWrite();
+        } else {
+            CompletableFuture<?> elsewhere = call.connection().handover.admit(call);
+            if (elsewhere != null) {
+                return elsewhere;
+            }
+        }
+        CompletableFuture<Boolean> saved = new CompletableFuture<>();
+        if (Topics.partitionsOf(table) > 1 && !isPinned(table)) {
+            Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
+            CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
+            if (earlier != null) {
+                return earlier;
+            }
+        }
+        long length = decoded.changes().length();
+        long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
+        Runnable giveBack = call.connection().countWrite(bytes);
+        onStarted.accept(completedFuture(decoded)
+                .thenCompose(batch -> save(table, data.index(), batch, assurance))
+                .whenComplete((done, failure) -> {
+                    giveBack.run();
+                    saved.complete(failure == null);
+                }));
+        return null;
+    }
+
+    /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
+    private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
+        try {
+            return call.broker().keyOrder.admit(sent, decoded.changes());
+        } catch (BraidException disorder) {
+            if (call.request().acks() != 0) {
+                throw disorder;
+            }
+            call.complain("writes to %s with acks=0: %s".formatted(table.name(), disorder.getMessage()));
+            return null;
+        }
+    }
+
+    private static boolean isPinned(Feed table) {
+        return table.tables().get(0).pinned();
+    }
+
+    /** A producer without an id is known by its connection. */
+    private long sourceOf(Feed table, RecordBatch batch) {
+        long producer = batch.hasProducerId() ? batch.producerId() : call.connection().id;
+        return producer ^ ((long) table.id() << Integer.SIZE);
+    }
+
+    private CompletableFuture<Long> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
+        RecordBatch batch = decoded.batch();
+        if (!batch.hasProducerId()) {
+            long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
+            return call.connection()
+                    .writes
+                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
+        }
+        return call.caller()
+                .outbox
+                .add(
+                        call.connection().errand,
+                        Outbox.IntakeId.of(table, partition),
+                        new ProducerBatch(
+                                table.id(),
+                                partition,
+                                batch.producerId(),
+                                batch.producerEpoch(),
+                                batch.baseSequence(),
+                                decoded.count(),
+                                decoded.changes(),
+                                table.identity(),
+                                call.connection().id,
+                                call.connection().rewinds.areExpectedIn(table.name(), partition),
+                                !call.isFromLibrdkafka()))
+                .thenApply(offset -> {
+                    assurance.onSaved();
+                    return offset;
+                });
+    }
+
+    private static void acknowledge(Feed table, PartitionProduceResponse answer, long offset) {
+        if (isPinned(table) && offset != Outcome.NO_OFFSET) {
+            answer.setBaseOffset(offset);
+        }
+    }
+
+    private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {
+        if (why.code() == ErrorCode.NOT_FOUND) {
+            call.caller().forgetTopic(topic);
+        }
+        answer.setErrorCode(KafkaErrors.ofWriting(why, call).code())
+                .setErrorMessage(why.getMessage())
+                .setBaseOffset(noOffset());
+        if (call.request().acks() == 0) {
+            call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
+        } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {
+            call.complain("cannot write to " + topic + ": " + why.getMessage());
+        }
+    }
+}

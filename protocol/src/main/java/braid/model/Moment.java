@@ -1,4 +1,0 @@
-package braid.model;
-
-/** A time to search for: as a producer's timestamp, and for changes without one as its {@linkplain Dates#firstStampAt stamp}. */
-public record Moment(long millis, long firstStamp) {}

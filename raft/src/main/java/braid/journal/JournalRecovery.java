@@ -1,0 +1,143 @@
+package braid.journal;
+
+import braid.host.Disk;
+import braid.host.UnreadablePages;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The latest state of a journal that its files still hold in full. All that came after it is erased by {@link #secure}.
+ *
+ * <p>Damage cuts the journal short. If the cut falls before a release whose segments have since been reused, the rest
+ * is no state that the journal was ever in, and so nothing survives.
+ *
+ * @param live an unbroken run of segments, from the floor on
+ * @param unused all other files
+ */
+record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused) {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalRecovery.class);
+
+    static JournalRecovery of(Disk disk) throws IOException {
+        return of(disk, true);
+    }
+
+    private static JournalRecovery of(Disk disk, boolean maySalvage) throws IOException {
+        List<StoredSegment> found = new ArrayList<>();
+        List<SegmentFile> unused = new ArrayList<>();
+        List<String> unreadable = scan(disk, found, unused);
+        List<StoredSegment> live = lastCompleteRun(found);
+        if (!EndMark.isReachedBy(live, disk)) {
+            throw new IOException("The journal changed while it was read. Check the disk, and start the node again.");
+        }
+        if (!unreadable.isEmpty()) {
+            close(found, unused);
+            if (!maySalvage) {
+                throw new IOException("Even new copies of " + unreadable + " cannot be read. Replace the disk.");
+            }
+            for (String name : unreadable) {
+                LOG.warn("A part of {} cannot be read, so the file is replaced. Check the disk.", name);
+                UnreadablePages.replace(disk, name, "salvaged.journal.next");
+            }
+            return of(disk, false);
+        }
+        long lastLive = live.isEmpty() ? 0 : live.get(live.size() - 1).number();
+        for (StoredSegment segment : found) {
+            if (segment.number() > lastLive) {
+                LOG.warn(
+                        "The journal is damaged: dropping {}. Any other replicas will repair this node.",
+                        segment.file().name());
+            }
+            if (live.isEmpty() || segment.number() < live.get(0).number() || segment.number() > lastLive) {
+                unused.add(segment.file());
+            }
+        }
+        return new JournalRecovery(live, unused);
+    }
+
+    /**
+     * Makes what was found durable, and erases the rest. Where writing over a file takes room, as on btrfs, unused files give
+     * up theirs. Returns false if that was not enough, and may then be called again.
+     */
+    boolean secure(Disk disk) throws IOException {
+        while (true) {
+            try {
+                // The next records take the place of what was lost, and none of that may ever seem to follow them.
+                for (SegmentFile file : unused) {
+                    file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
+                }
+                if (!live.isEmpty()) {
+                    live.get(live.size() - 1).secure();
+                }
+                return true;
+            } catch (Disk.FullException noRoom) {
+                SegmentFile spare = takeSpare();
+                if (spare == null) {
+                    return false;
+                }
+                Spares.discard(disk, spare);
+                disk.syncFolder();
+            }
+        }
+    }
+
+    /** Takes out an unused file that history does not point into. */
+    @Nullable
+    SegmentFile takeSpare() {
+        SegmentFile spare =
+                unused.stream().filter(file -> !file.isKept()).findFirst().orElse(null);
+        unused.remove(spare);
+        return spare;
+    }
+
+    List<SegmentFile> files() {
+        return Stream.concat(live.stream().map(StoredSegment::file), unused.stream())
+                .toList();
+    }
+
+    /** Opens every file, and sorts them into segments, in order, and files with no valid header. Returns those with unreadable pages. */
+    static List<String> scan(Disk disk, List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+        List<String> unreadable = new ArrayList<>();
+        for (String name : disk.list(SegmentFile.PREFIX)) {
+            SegmentFile file = SegmentFile.open(disk, name);
+            Bytes content = file.readAll(unreadable::add);
+            SegmentHeader header = SegmentHeader.read(name, content);
+            if (header == null) {
+                unused.add(file);
+            } else {
+                found.add(StoredSegment.scan(file, header, content, record -> {}));
+            }
+        }
+        found.sort(Comparator.comparingLong(StoredSegment::number));
+        return unreadable;
+    }
+
+    static void close(List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+        for (SegmentFile file : new JournalRecovery(found, unused).files()) {
+            file.file().close();
+        }
+    }
+
+    static List<StoredSegment> lastCompleteRun(List<StoredSegment> segments) {
+        for (int last = segments.size() - 1; last >= 0; ) {
+            long floor = segments.get(last).floor();
+            int first = last;
+            while (first > 0
+                    && segments.get(first).number() > floor
+                    && segments.get(first - 1).leadsTo(segments.get(first))) {
+                first--;
+            }
+            if (segments.get(first).number() == floor) {
+                return segments.subList(first, last + 1);
+            }
+            last = first - 1;
+        }
+        return List.of();
+    }
+}

@@ -1,0 +1,19 @@
+package braid.replication;
+
+import braid.host.Loop;
+import braid.raft.Budgets;
+
+/**
+ * What a node's replicas share.
+ *
+ * @param wake asks for a flush later in this turn of the loop
+ */
+record ReplicaEnvironment(
+        int self,
+        Loop loop,
+        Contacts contacts,
+        GroupCommit commits,
+        JournalRoom room,
+        Budgets budgets,
+        Runnable wake,
+        Runnable onElected) {}

@@ -1,0 +1,35 @@
+package braid.server;
+
+import braid.host.Loop;
+import braid.host.real.RealHost;
+import braid.link.Futures;
+import braid.node.Node;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On SIGTERM or Ctrl-C, hands a node's leaderships to other nodes first. That saves waits, and no data depends on it. */
+final class GracefulShutdown {
+    private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
+    private static final long PATIENCE_SECONDS = 9;
+
+    private GracefulShutdown() {}
+
+    static void arrange(Node node, RealHost host, CompletableFuture<Void> failure) {
+        Loop loop = host.loop();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            CompletableFuture<Void> left = new CompletableFuture<>();
+            loop.execute(() -> {
+                LOG.info("Stopping");
+                Futures.whenDone(loop, node.control().prepareToStop(), left::complete, no -> left.complete(null));
+            });
+            left.completeOnTimeout(null, PATIENCE_SECONDS, TimeUnit.SECONDS);
+            CompletableFuture.anyOf(left, failure)
+                    .exceptionally(reported -> null)
+                    .join();
+            // An exiting JVM waits 0.3 s for threads in native code, and open sockets would hide that it has stopped.
+            host.close();
+        }));
+    }
+}

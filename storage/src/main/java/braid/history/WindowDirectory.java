@@ -1,0 +1,153 @@
+package braid.history;
+
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Codec;
+import braid.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The readiness set of one sealed window: which partitions it holds, where each one's last change is in the stream,
+ * and in which block its runs lie.
+ *
+ * @param shard named because shards often share stamps, so that another's window could otherwise pass for this one's
+ * @param after the stamp of the last change before the window
+ * @param through the stamp of its last change
+ * @param blocks rising by partition
+ */
+record WindowDirectory(int shard, long after, long through, Loans loans, List<Block> blocks) {
+    /** Stands where the first format has the size of the first block. */
+    private static final int LATER_FORMAT = 0;
+
+    private static final int BY_PARTITION = 0;
+    private static final int OF_PIECES = 1;
+
+    /**
+     * All that some neighbouring partitions of one table have in the window. The block is either their compressed runs, or
+     * a list of {@link StoredPiece}s, whose bodies follow it.
+     *
+     * @param codec null for a list of pieces
+     * @param highestTime as in a piece, for the whole table
+     */
+    record Block(
+            int storedBytes,
+            int checksum,
+            @Nullable Codec codec,
+            int bodyBytes,
+            long highestTime,
+            List<Entry> entries) {
+        int totalBytes() {
+            return storedBytes + bodyBytes;
+        }
+
+        Block withChecksum(int other) {
+            return new Block(storedBytes, other, codec, bodyBytes, highestTime, entries);
+        }
+    }
+
+    /** One partition's part of the window; {@code rawBytes} is what it takes of a block of runs. */
+    record Entry(long partition, long lastStamp, long lastSequence, long changes, int rawBytes) {
+        boolean changedAfter(Position position) {
+            return position.isBefore(lastStamp, partition, lastSequence);
+        }
+    }
+
+    static WindowDirectory decode(Bytes bytes) {
+        ByteReader in = bytes.reader();
+        int shard = (int) in.readSigned();
+        long after = in.readVarint();
+        long through = in.readVarint();
+        boolean firstFormat = !in.hasRemaining() || in.array()[in.position()] != LATER_FORMAT;
+        Loans loans = Loans.NONE;
+        if (!firstFormat) {
+            in.skip(1);
+            loans = new Loans((int) in.readFixed(4), (int) in.readFixed(4), in.readFixed(4));
+        }
+        List<Block> blocks = new ArrayList<>();
+        for (long partition = 0; in.hasRemaining(); ) {
+            int storedBytes = (int) in.readVarint();
+            int checksum = (int) in.readFixed(4);
+            int form = firstFormat ? BY_PARTITION : in.readByte();
+            if (form != BY_PARTITION && form != OF_PIECES) {
+                throw new MalformedException("a block has the unknown form " + form);
+            }
+            Codec codec = firstFormat ? Codec.LZ4 : form == BY_PARTITION ? Codec.of(in.readByte()) : null;
+            int bodyBytes = form == OF_PIECES ? (int) in.readVarint() : 0;
+            long highestTime = firstFormat ? Stamps.toMillis(through) : in.readVarint();
+            List<Entry> entries = new ArrayList<>();
+            for (int left = in.readLength(); left > 0; left--) {
+                partition += in.readVarint();
+                long lastStamp = through - in.readVarint();
+                entries.add(new Entry(partition, lastStamp, in.readVarint(), in.readVarint(), (int) in.readVarint()));
+            }
+            blocks.add(new Block(storedBytes, checksum, codec, bodyBytes, highestTime, entries));
+        }
+        return new WindowDirectory(shard, after, through, loans, blocks);
+    }
+
+    Bytes encode() {
+        ByteWriter out = new ByteWriter(4096);
+        out.writeSigned(shard);
+        out.writeVarint(after);
+        out.writeVarint(through);
+        out.writeByte(LATER_FORMAT);
+        out.writeFixed(loans.first(), 4);
+        out.writeFixed(loans.last(), 4);
+        out.writeFixed(loans.bytes(), 4);
+        long partition = 0;
+        for (Block block : blocks) {
+            out.writeVarint(block.storedBytes);
+            out.writeFixed(block.checksum, 4);
+            out.writeByte(block.codec == null ? OF_PIECES : BY_PARTITION);
+            out.writeVarint(block.codec == null ? block.bodyBytes : block.codec.number());
+            out.writeVarint(block.highestTime);
+            out.writeVarint(block.entries.size());
+            for (Entry entry : block.entries) {
+                out.writeVarint(entry.partition - partition);
+                out.writeVarint(through - entry.lastStamp);
+                out.writeVarint(entry.lastSequence);
+                out.writeVarint(entry.changes);
+                out.writeVarint(entry.rawBytes);
+                partition = entry.partition;
+            }
+        }
+        return out.view();
+    }
+
+    /** Returns every block's, rising by partition. */
+    List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>();
+        blocks.forEach(block -> entries.addAll(block.entries));
+        return entries;
+    }
+
+    long highestTime() {
+        return blocks.stream().mapToLong(Block::highestTime).max().orElse(0);
+    }
+
+    /** Returns whether some partitions have changes after a position, in a table with a time as late as this. */
+    boolean mayReach(PartitionSet partitions, Position position, long millis) {
+        return blocks.stream()
+                .filter(block -> block.highestTime >= millis)
+                .flatMap(block -> block.entries.stream())
+                .anyMatch(entry -> entry.changedAfter(position) && partitions.contains(entry.partition));
+    }
+
+    int blockBytes() {
+        return blocks.stream().mapToInt(Block::totalBytes).sum();
+    }
+
+    /** Returns about how much memory it takes. */
+    long bytes() {
+        return 200
+                + blocks.stream()
+                        .mapToLong(block -> 80 + 56L * block.entries.size())
+                        .sum();
+    }
+}
