@@ -87,6 +87,24 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [orchestrators](orchestrators.md) | Readiness while a cluster forms, and clients that follow moving nodes |
 | [runs-of-030](runs-of-030.md) | The commits and earlier runs behind the figures |
 | [costs-of-050](costs-of-050.md) | What the fixes cost, and which time bounds hold |
+| [abandoned-work](abandoned-work.md) | Workers that drop out before a recovery |
+| [costs-of-060](costs-of-060.md) | What removing the causes of losses cost |
+| [cut-from-a-shard](cut-from-a-shard.md) | A reader on a node that is cut from its shard |
+| [debezium-snapshots](debezium-snapshots.md) | Telling Debezium's snapshots apart |
+| [half-close](half-close.md) | Half-closed HTTP connections |
+| [kafka-answer-fields](kafka-answer-fields.md) | True fields in Kafka's answers |
+| [kafka-group-errors](kafka-group-errors.md) | Errors that a Kafka group's program really sees |
+| [kafka-offset-sizes](kafka-offset-sizes.md) | Offsets that JavaScript can hold |
+| [named-histories](named-histories.md) | Only a command begins a history |
+| [names](names.md) | Former names of classes |
+| [one-time](one-time.md) | Each change has one time |
+| [pinned-tables](pinned-tables.md) | Tables that keep the producer's partitions |
+| [recovery-plans](recovery-plans.md) | A forced recovery applies a plan, and never makes one |
+| [salvage](salvage.md) | Keeping and salvaging what a forced recovery loses |
+| [scrub](scrub.md) | How fast the scrub reads |
+| [stopped-groups](stopped-groups.md) | A group that cannot rule out a loss stops |
+| [workers-errors](workers-errors.md) | An HTTP worker's errors come from its coordinator |
+| [writers-positions](writers-positions.md) | Writers remember a position, and producers their history |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [bugs/](bugs/README.md) | One file for each bug |
 | [runs/](runs) | Reports of runs on many machines |

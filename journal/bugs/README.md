@@ -90,6 +90,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [foreign-address-ended-clients](foreign-address-ended-clients.md) | Another cluster at a moved node's old address ended library clients |
 | [forgotten-producers-retry-saved-twice](forgotten-producers-retry-saved-twice.md) | A forgotten Kafka producer's first batch was saved twice |
 | [forming-group-skipped-healthy-partitions](forming-group-skipped-healthy-partitions.md) | A new Kafka group that rebalanced during an outage skipped what its healthy partitions got |
+| [fresh-seeds-before-0.6.0](fresh-seeds-before-0.6.0.md) | What fresh seeds found before 0.6.0 |
 | [frontend-token-left-its-node](frontend-token-left-its-node.md) | A Kafka consumer with a valid token got `TOPIC_AUTHORIZATION_FAILED` when a node was slow |
 | [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
 | [full-disk-and-a-stop-stall-reads](full-disk-and-a-stop-stall-reads.md) | Reads stop with one disk full and another node down |
@@ -116,6 +117,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [hung-disk-filled-the-heap](hung-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed hung |
 | [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
+| [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
@@ -152,6 +154,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
 | [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
 | [lost-stream-not-found](lost-stream-not-found.md) | A stream that a recovered catalog had lost got NOT_FOUND |
+| [lost-table-on-running-nodes](lost-table-on-running-nodes.md) | A lost table's changes lay on nodes that never stopped |
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
@@ -162,6 +165,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
+| [move-decided-twice](move-decided-twice.md) | A move was decided twice, and a group skipped changes |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
@@ -182,6 +186,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 made nodes delete writes |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
+| [only-copy-moved-for-balance](only-copy-moved-for-balance.md) | After a forced recovery, a shard's only copy was moved where it should have got a second |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
@@ -208,6 +213,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
+| [refusal-lost-before-a-new-epoch](refusal-lost-before-a-new-epoch.md) | A librdkafka producer was told of a restore in only some of the partitions that had lost its records |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-handshake-said-nothing](refused-handshake-said-nothing.md) | kafka-python could not log in, and nothing said why |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
