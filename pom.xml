@@ -151,6 +151,12 @@
                 <plugin>
                     <artifactId>maven-compiler-plugin</artifactId>
                     <version>3.16.0</version>
+                    <configuration>
+                        <compilerArgs>
+                            <!-- Otherwise each joining of strings makes classes when it first runs, which is often in a fault. -->
+                            <arg>-XDstringConcat=inline</arg>
+                        </compilerArgs>
+                    </configuration>
                 </plugin>
                 <plugin>
                     <artifactId>maven-surefire-plugin</artifactId>
@@ -206,7 +212,7 @@
                     <plugin>
                         <artifactId>maven-compiler-plugin</artifactId>
                         <configuration>
-                            <compilerArgs>
+                            <compilerArgs combine.children="append">
                                 <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
                                 <arg>-Werror</arg>
                                 <arg>-XDcompilePolicy=simple</arg>

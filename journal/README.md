@@ -2,35 +2,69 @@
 
 One entry for each key decision: the problem, the options, and why one was chosen. Figures here date from the decision;
 the current ones are in [docs/](../README.md#documentation). Options that were built and lost are in
-[experiments/](../experiments).
+[experiments/](../experiments), and [experiments](experiments.md) names the commit that each patch applies to.
+
+## The main decisions
 
 | Entry | Decision |
 | --- | --- |
-| [main-job](main-job.md) | Which job comes first, and the jobs that lost |
-| [few-messages](few-messages.md) | Gateways, cells and relays, and one leader for each cell |
+| [main-job](main-job.md) | The wait of the slowest 1% of deliveries is the number that matters most. |
+| [readiness](readiness.md) | Each replica keeps a set of the partitions with news, so no idle one is polled or scanned. |
+| [merging](merging.md) | All streams share one order, so a cursor is one point and not a vector. |
+| [few-messages](few-messages.md) | A message costs more than its bytes, so nodes replicate in sets of three, behind proxies and relays. |
+| [routing](routing.md) | One rule decides who sends to whom, at any size. |
+| [measured-tick](measured-tick.md) | Senders batch for as long as the measured spare CPU requires. |
+| [blocks](blocks.md) | The leader sorts each entry once, for replicas, history and readers. |
+| [followers-serve](followers-serve.md) | Followers commit by themselves, and serve the readers. |
+| [replication-layer](replication-layer.md) | Braid has its own Raft core, and trusts no returning disk. |
+| [absent-voter](absent-voter.md) | Two voters can restart while the third is dead. A model checks the rules. |
+| [journal](journal.md) | All of a node's shards share one journal, in reused files. |
+| [moving-partitions](moving-partitions.md) | To grow, shards end and others begin. No history is copied. |
+| [catalog](catalog.md) | Every node has a copy of the catalog, which stays off the data path. |
+| [lanes](lanes.md) | A retried write is saved once, though a shard forgets writers. |
+| [groups](groups.md) | A group is one record in one shard. |
+| [latest-values](latest-values.md) | Snapshots come from files of latest values beside the history. |
+| [lineage](lineage.md) | A cursor shows which history it belongs to, so no reader passes a loss unawares. |
+| [named-histories](named-histories.md) | Only an operator's command begins a history. |
+| [pinned-tables](pinned-tables.md) | Topics that Kafka clients create keep the producer's partitions. |
+| [one-budget](one-budget.md) | One budget covers a node's heap. |
+| [simulation](simulation.md) | The real code runs in a seeded simulation with faults. |
+
+## Old words
+
+Entries keep the words of their day. [names](names.md) has the former names of classes.
+
+| An entry says | The manual says |
+| --- | --- |
+| door | frontend |
+| gateway | proxy |
+| entrance, junction | a proxy of an upper level, in a large cluster |
+| district, province, region | the shards that one proxy serves at each level |
+| cell | replica set |
+| lane | producer session |
+| watch | a merger's subscription to a shard |
+| beat | the clock that ticks follow |
+| log, where it moves or splits | shard |
+
+## The other entries
+
+| Entry | Subject |
+| --- | --- |
 | [tick](tick.md) | How long senders batch: wait against cores, and the floor of both |
-| [blocks](blocks.md) | Sorting and compressing once on the leader, and LZ4 against zstd |
 | [spare-follower](spare-follower.md) | Feeding the third copy in bulk |
 | [busy-writers](busy-writers.md) | The highest rate, writers that are behind, and writers that are rare |
-| [readiness](readiness.md) | Finding the partitions with news, against polling and scanning |
 | [idle-costs](idle-costs.md) | Amortised checkpoints, and counting what readiness examines |
 | [key-placement](key-placement.md) | Why a key's hash picks a range before a partition |
 | [cursors](cursors.md) | Fitting a cursor into 36 bytes, and what "expired" means |
-| [lineage](lineage.md) | Which history a cursor belongs to, after a restore, a forced recovery or uneven trims |
-| [lanes](lanes.md) | Saving a retried write once, though a shard forgets writers |
-| [replication-layer](replication-layer.md) | A Raft core of our own, against the libraries |
-| [journal](journal.md) | One journal for each node, in reused files |
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
 | [retention](retention.md) | Whose retention it is, and how an older cluster adopts one |
 | [erasure](erasure.md) | How expired values leave the journal, and how old a copied file is |
 | [full-disks](full-disks.md) | Noticing a full disk, trimming when the journal is stuck, and failed syncs |
-| [catalog](catalog.md) | Spreading the catalog, and the acts that an old copy must not decide |
 | [old-layouts](old-layouts.md) | Dropping old layouts without reading a cursor under the wrong one |
 | [leftovers](leftovers.md) | Shedding what dropped feeds, nodes and tokens leave |
 | [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
 | [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |
 | [client](client.md) | How the client rides through faults |
-| [groups](groups.md) | One register for a group, and which reports release a hand-off |
 | [overload](overload.md) | Coming back after many readers fall behind together |
 | [idle](idle.md) | What an idle cluster costs, and how soon a lone change arrives |
 | [http](http.md) | An HTTP door with no state, its safe retries, and pages that keep up |
@@ -48,13 +82,13 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
 | [tls-records](tls-records.md) | Who drives the TLS engine, and what a message costs with each |
+| [compacted-topics](compacted-topics.md) | Latest values for Kafka's consumers |
 | [copies](copies.md) | Copies, socket threads, direct I/O, and what the disk can sync |
 | [memory-budget](memory-budget.md) | One budget for a node's connections, and what the largest requests cost |
 | [host-names](host-names.md) | Trying every address of a name, and noticing a host that has vanished |
 | [watching](watching.md) | What the live page and the metrics cost |
 | [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
 | [jvm](jvm.md) | The nodes' compiler, collector, heap and threads |
-| [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
 | [audit](audit.md) | The independent check of the promises, on real processes |
 | [auditing-losses](auditing-losses.md) | How the audit judges recoveries, restores and one-way cuts under load |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
@@ -66,15 +100,14 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [batch-interval](batch-interval.md) | One rule for the tick, and why the wait is not 8 ms |
 | [one-leader](one-leader.md) | One leader node against three, and who serves the readers |
 | [timetable](timetable.md) | When a large cluster's leaders propose |
-| [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |
-| [routing](routing.md) | One rule for routing, and what each change gained at Tidewell |
 | [loops](loops.md) | Using a node's cores: a loop for each, or jobs for each shard |
 | [journal-as-history](journal-as-history.md) | Writing a block once: shared segments against each shard's files |
 | [codec](codec.md) | zstd for what is stored, and LZ4 for many live readers |
 | [catching-up](catching-up.md) | Pacing history by the live readers' wait |
 | [silence](silence.md) | Noticing a silent or partly cut node |
 | [slow-nodes](slow-nodes.md) | Who judges that a node is slow, and telling overload from sickness |
-| [absent-voter](absent-voter.md) | Letting two voters restart while the third is dead, and the exhaustive model |
+| [narrow-links](narrow-links.md) | Heartbeats past queued data, and leaving a link that jams |
+| [failures-at-peak](failures-at-peak.md) | Why a fault cost seconds at a high rate, and the outages that stay |
 | [recovering-all](recovering-all.md) | One command for all shards, and a survivor that loses power |
 | [reads-after-a-recovery](reads-after-a-recovery.md) | Why partitions were read with no writes |
 | [http-readers](http-readers.md) | Sharing a page's JSON, gzip, and HTTP in the simulation |
@@ -85,6 +118,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [fairness](fairness.md) | A gate before the leader, and one rule for shares |
 | [seeking](seeking.md) | Why a seek of one stream can be refused |
 | [orchestrators](orchestrators.md) | Readiness while a cluster forms, and clients that follow moving nodes |
+| [earlier-figures](earlier-figures.md) | The figures that the manuals of earlier releases gave |
 | [runs-of-030](runs-of-030.md) | The commits and earlier runs behind the figures |
 | [costs-of-050](costs-of-050.md) | What the fixes cost, and which time bounds hold |
 | [abandoned-work](abandoned-work.md) | Workers that drop out before a recovery |
@@ -95,16 +129,31 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-answer-fields](kafka-answer-fields.md) | True fields in Kafka's answers |
 | [kafka-group-errors](kafka-group-errors.md) | Errors that a Kafka group's program really sees |
 | [kafka-offset-sizes](kafka-offset-sizes.md) | Offsets that JavaScript can hold |
-| [named-histories](named-histories.md) | Only a command begins a history |
 | [names](names.md) | Former names of classes |
 | [one-time](one-time.md) | Each change has one time |
-| [pinned-tables](pinned-tables.md) | Tables that keep the producer's partitions |
 | [recovery-plans](recovery-plans.md) | A forced recovery applies a plan, and never makes one |
 | [salvage](salvage.md) | Keeping and salvaging what a forced recovery loses |
 | [scrub](scrub.md) | How fast the scrub reads |
 | [stopped-groups](stopped-groups.md) | A group that cannot rule out a loss stops |
 | [workers-errors](workers-errors.md) | An HTTP worker's errors come from its coordinator |
 | [writers-positions](writers-positions.md) | Writers remember a position, and producers their history |
+| [rolling-upgrades](rolling-upgrades.md) | The cluster version, pinned formats, and the wait of a roll |
+| [balancing](balancing.md) | Writers across moves, and what decides a move |
+| [gathering](gathering.md) | From the writer to the proposal |
+| [idle-partitions](idle-partitions.md) | Idle partitions off the heap |
+| [kafka-topic-changes](kafka-topic-changes.md) | Adding partitions, deleting records, and moving to a wider feed |
+| [kafka-consumer-protocol](kafka-consumer-protocol.md) | Topic ids, the consumer protocol, and librdkafka's tests |
+| [kafka-wait](kafka-wait.md) | The wait through Kafka |
+| [many-teams](many-teams.md) | Thousands of tables, feeds and groups, and the catalog's size |
+| [losses-across-moves](losses-across-moves.md) | What a recovery does to shards that have ended |
+| [next-page](next-page.md) | An HTTP worker's commit rides on its next read |
+| [when-to-move](when-to-move.md) | When a move is worth its wait |
+| [one-busy-log](one-busy-log.md) | One log on many cores |
+| [one-frame](one-frame.md) | One message for a worker's streams |
+| [the-tail](the-tail.md) | What makes the p99, and background work that gives way |
+| [stage-trace](stage-trace.md) | A trace of stages that no message carries |
+| [table-lifetimes](table-lifetimes.md) | A lifetime for each table: trim points, not chains |
+| [rolling-upgrades](rolling-upgrades.md) | The cluster version, pinned formats, and the wait of a roll |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [bugs/](bugs/README.md) | One file for each bug |
 | [runs/](runs) | Reports of runs on many machines |

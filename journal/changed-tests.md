@@ -282,3 +282,86 @@ Changes that are not listed are mechanical or stricter.
 | `SimTeam` | A worker with own cursors joins again after `NOT_FOUND`. In seed 2400246 at 4c6e8a3a a rollback took the group, both workers ended so, and nobody was left to bring the database's lost cursor. | Yes. The rule that the team must be told is unchanged. |
 | `ExpiryTest.norIfItsTrimCouldNotWaitForANote` | Its story now passes, as `norIfItIsTrimmedOnFullDisks`. The test that is expected to fail has disks that stay full, and a power cut. | Yes. The new one also demands that an earlier cursor expires. |
 | `StandingGroup` | A coordinator may also call a checkpoint expired once a leader has trimmed a later change of the feed. In seed 2001970 it had, and a read was still served for under 400 ms. | Yes. A change after the checkpoint must really have been trimmed. |
+
+## Changed with losses across moves
+
+| Test | As strict? |
+| --- | --- |
+| `Veterans`, `Loss`, `WriterReports` | Stricter. A lost write must be reported in whichever shard has its slot now, not only in its own. The library's error needs a cause, once for each: a shard with some of those slots that lost a write of that writer, left one in doubt, or is gone. |
+| `AcknowledgedOffsets`, `ClientHistory` | Stricter. Only a write that was sent before the recovery may change its offset, and only a recovered shard may leave a gap. |
+| `PartitionReading`, `KafkaGroupLog` | Offsets may skip, by no more than the writes that recovered ended shards have lost. No consumer could cross those before. |
+| `SnapshotReading` | **Looser [by design](losses-across-moves.md#two-failures-were-the-checks):** such a write may still be its key's value, if no kept write has its sequence number. |
+| `Reading` | The earlier form was wrong. A read until now, of a stream that had given a shard away, need be told only if it began after that shard's recovery. Before, nothing is lost. |
+| `SimTeam` | After a rollback that nobody names, a worker that has ended with a final error counts as gone, like one that was fenced. |
+| The random runs | One seed in ten now always has many moves and a loss. |
+
+## Changed with lifetimes, snapshots and moves
+
+| Test | As strict? |
+| --- | --- |
+| The simulation's `Reading` | **Looser by design.** A start from `earliest` is now one point for each table in a shard, not one for the shard. What it may skip is unchanged, and no gap may follow a delivery. It does not check that two tables with the same rules start together. |
+| `KafkaProducersTest`, busy producers | **Looser** for Java's client, which gets 31 attempts to go on, in place of 7. Stricter in that refusals are now counted, but the bound of 65 for a partition is slack. The code is no worse: the most in a partition were 33 to 40 before these features, and 31 to 42 after. Both pass the manual's five for each node. |
+| `Veterans`, `Loss`, `AcknowledgedOffsets`, `ClientHistory` | Yes without moves. **Looser** with them: a writer may be told once of a loss that it did not have, and an ended shard's loss may leave gaps in sequence numbers and change offsets. |
+| The random runs | Disasters are as frequent. But only about three in ten runs have no moves, though that is the default. |
+| `BatchIntervalTest`, `GatherTest` | Rewritten for the new rules. The tick must still come to rest. A round may now wait 0.1 ms of silence. |
+| `NewerFolderTest` | Yes. An outvoted founder now turns clients away where it stopped, and a new case demands that its writes survive. |
+| `UnevenTrimsTest`, `PlainTwinTest`, `KafkaHeadStartTest`, `PruningTest`, `ConsentTest`, `WayBackTest`, `ModelTest` | Stricter: the old cases are kept, and there are more. |
+| `SlowReadersTest` | Stricter. An expected failure passes within the same bound, also with four other seeds. |
+| `RepackingTest`, `CatchUpPlacesTest`, `WideFeedTest`, `OneTimeTest`, `SiteTest` | Yes. The assertions are the same, and the set-up changed so as to reach the same path. |
+| `FuzzTest` | Yes. It leaves out only a valid drop of its own table. |
+| `HiddenFeedsTest` | Yes. The two new requests that name tables are shown to be refused. |
+| `KeptJournalTest`, `FreeingRoomTest` | Unchanged. |
+| The audit | Stricter: one more promise, and one more fault. |
+
+## Compacted topics
+
+| Test | Change |
+| --- | --- |
+| `ProducedRecordsTest`, settings | Four settings that were refused are now honoured. Three malformed ones took their place among the refusals. |
+| `StreamsTest`, the refused changelog | Replaced by `StreamsStateTest`, which demands Apache Kafka's results. |
+| `MirrorMakerTest`, two tests of a mirror that stops after retention | Replaced by one in which it must go on, and copy nothing twice. |
+| `DebeziumTest` | The cases are the same, and run two at a time. The manual links to `replica.py`, and need no longer quote it. |
+
+## Changed with failures at peak
+
+| Test | As strict? |
+| --- | --- |
+| `SettingsTest.theFileOfTheLastNodeToBeUpgradedCountsToo` | Yes, the assertions are the same. Its founders now begin with the default retention. They had a week's, and the catalog's leader put its own card back into the faked old catalog, so the outcome hung on which node joined first. |
+| `FuzzRun` | Stricter. Beside its faults it now jams links, so seeds tell other stories. |
+
+## Catching up
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `PlainTwinTest` | The replica that knows of no trim reads a copy of the disk. | It checks the same bytes. On the same disk, it merged and deleted the other's index files. |
+| `CatchUpPlacesTest`, `ServingFollowersTest` | The shared merger of late readers is a follower, not the leader. | The counts are unchanged. |
+| `CopyPaceTest` | The rate comes from `HistoryRate`, held at its lowest. | The bound is unchanged. |
+| `SettingsTest`, the last node to be upgraded | It waits until the node has joined, since a node without replicas counts as up before that. | The settings must now change in the same edit as its record. |
+| Kafka's `ExpiryTest`, the native reader | It failed now and then, and now reads until it is refused. A follower serves it, which trims a moment after the leader. | Every read before the refusal must have all 100 changes. |
+
+## Shards without a limit of partitions
+
+`BalancingTest.aTableWithMorePartitionsThanAShardHoldsMakesItSplit` and `BalancePolicyTest.noShardGetsTooManyPartitions...` went with that limit.
+`BalancingTest.theEndsOfIdlePartitionsGoAheadOfAMove` moves a table of a million partitions instead.
+
+## Memory
+
+| Test | Change |
+| --- | --- |
+| `KafkaNeighboursTest`, the light producer | It was expected to fail. It now sends at the flood's first answer, not at the next poll 50 ms later. The bound is the same, and it fails without the fix. |
+| `SlowReadersTest`, over a thousand feeds | Stricter: half the heap, and every reader must get pages. |
+| `MemoryBudgetTest`, `FairMemoryTest` | Two cases tested the old thresholds. `AdmissionQueueTest` tests the rules that replace them. |
+| `DefinitionsTest` | The limit on a cluster's partitions is gone, and so is its refusal. |
+| `HistoryTest`, `PlainTwinTest` | The format that is refused is one higher. The twin also compares the ends in the index. |
+
+## With today's Kafka protocol
+
+| Test | Change |
+| --- | --- |
+| `KafkaHeadStartTest`, Kafka's `ExpiryTest`, `SaramaTest`, `SimKafkaMember`, the audit's `Librdkafka` | They expect `POLICY_VIOLATION` from the clients that now get it. |
+| `WritingTest.transactionsAreRefusedAtOnce`, `KafkaSecurityTest.aRefusedHandshakeIsLoggedInOneLine` | They expect the new messages. |
+| `DescriptionsTest.consumerOfTheNewGroupProtocolIsToldToUseTheClassicOne` | Replaced by `ConsumerProtocolTest`. |
+| `ApisTest` | It asks for over 20 requests, not exactly 23. `AnswerFieldsTest` has the exact list. |
+| `HiddenFeedsTest` | `MeasurePartitions` may name no table. One that names a hidden table must be refused. |
+| `ClientHistory` | A pinned table's Kafka partition is the table's partition, also once it has grown. |
+| `ExamplesTest` | The manual shows only the Python example. All three still run. |

@@ -28,3 +28,24 @@ show that no answer was wrong, but say little about the time bounds. None of the
 - Most late deliveries of a healthy cluster came in seconds 11 to 14 of a scenario.
 - `slow` broke its 3 s in all three runs; the printed cases were under the narrowed link. 0.5.0 had done so too.
 - In `broad`, two readers expired beside the one that the audit used to excuse. The scrub now reads more on such nodes, and may have a part in that.
+
+## After the first work on the wait
+
+49ba9a16 and 7017591a in turn on a quiet machine, with default settings, 25 s of warm-up and 10 s measured. Every delivery was checked. The host kept the
+cores waiting for 5.8 s in the first old run, and under 2 s in the others.
+
+| Workload | Old p99, ms | New p99 | Old server cores | New server cores |
+| --- | --- | --- | --- | --- |
+| 3 nodes | 23.8, 26.8, 24.4 | 17.7, 17.4, 19.1 | 2.86, 3.07, 2.83 | 3.97, 3.98, 3.82 |
+| 48 nodes | 36.9, 35.6, 35.8 | 25.6, 25.1, 25.1 | 6.86, 6.16, 6.17 | 9.28, 8.93, 8.77 |
+
+| Means of the first new run, ms | arrived | gathered | encoded | applied | merged | sent | delivered |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 5.79 | 0.19 | 0.22 | 2.02 | 0.31 | 0.67 | 1.19 |
+| 48 nodes | 9.61 | 0.48 | 0.28 | 3.08 | 0.39 | 0.91 | 1.35 |
+
+So the wait fell by 27 to 30% for about 40% more cores. How much of that a shorter tick alone would have bought was not measured. The way to the leader, which is mostly the tick, is
+still over half of the wait. In that build busy followers applied their entries too seldom, a bug that was fixed next.
+
+An earlier set of single runs says little, since the host withheld 20 to 297 s in each. Old and new had 43.8 and 39.4 ms on three nodes, and 504 and 40.2 on 48.
+Both fell about 13 s behind on `capacity.json`.

@@ -21,3 +21,8 @@ MirrorMaker 2 with its defaults runs a whole distributed Connect worker on the *
 if that fails. So "reading from Braid" needs five compacted topics there, while Kafka Streams must be refused its compacted
 changelogs. MirrorMaker 4.3.2 does not run on Connect 4.4.0 (`NoClassDefFoundError`), and Maven found no 4.4.0 of it, so its test
 has jars of its own.
+
+## Connect that would not end
+
+A test once waited 19 minutes for standalone Connect to end after SIGTERM. I suspected a request that Braid had left unanswered, but Connect had gone on storing positions all that time.
+It happened again in one of 59 stops. The shutdown hook was waiting in Jetty's `QueuedThreadPool.join`, and had not come to the connector.

@@ -54,3 +54,20 @@ A group that joined while a shard was silent now stores how far that shard's sur
 
 A commit in an outage is compared with the survivors' count, which proves most at once. For the rest, keeping the last checked offset and handing that out was considered. It repeats records with no error, so the group waits instead.
 Once the shards are back, such an offset is still judged by stamps: a survivor may lag, so its count would take back sound commits.
+
+## A truer code
+
+"Authorization failed" sent people looking for ACLs on clusters without any. Each client's group was put at offset 2 of a partition that began at 7, with default settings. No client reset on any of these codes.
+
+| Client | `TOPIC_AUTHORIZATION_FAILED` | `POLICY_VIOLATION` | `POSITION_OUT_OF_RANGE` |
+| --- | --- | --- | --- |
+| Java 4.4, with either protocol | Reports it | **Loses records** | The same exception |
+| librdkafka 2.0 and 2.14 | Reports it once | Twice a second | "Err-99?" |
+| kafka-python 2.0 | Reports it | Reports it | **Silent** |
+| kafka-python 2.3, kafka-go 0.4.51, franz-go 1.22 | Report it | Report it | Report it |
+| kafkajs 2.2, sarama 1.22 | Report it | Report it | "Unknown error" |
+
+On a code that it does not expect, Java's consumer throws an `IllegalStateException` out of a poll that has already advanced in other partitions. Beside a refused partition, it went from 2 to 10 in a healthy one and delivered
+nothing. So only clients that are known get `POLICY_VIOLATION`, and the doctor has the cause for all.
+
+A fetch does not name its group, and many groups share a host and a `client.id`. So a group's opt-in to skipping acts only where its offsets are fetched, and a topic's acts in the fetch.

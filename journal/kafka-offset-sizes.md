@@ -30,6 +30,8 @@ With `maxOffsetsPerTrigger`, Spark adds its limit to its offset and fetches ther
 | Serve offsets inside the gap | A consumer that read 249 lost records sends the same bytes. Spark would also need 10^11 batches to walk the gap. |
 | No gap if nothing was lost | One survivor cannot know that. The other nodes may return only after new offsets have been given out. |
 | Decide on the gap when the first new offset is asked for | It helps only if no Kafka client runs until the dead nodes are back, and then no recovery was needed. |
+| A gap no larger than what could have been written since the safe point | Still about 10^9 offsets, and a million batches. |
+| No gap for a topic that has opted in to skipping | It must be chosen before the recovery, and deleted records are known by offsets that must never come again. |
 | Name the recovery in the error | The answer to a fetch has no text. |
 
 These were reasoned, not built. The node's log now names both ends of the gap. A query with a new checkpoint and `startingTimestamp` then read 2,000 records, as many as were written after the recovery.

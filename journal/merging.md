@@ -107,7 +107,7 @@ offsets rest. A reader who must keep going while a cell is down should read stre
 ## Relays against direct subscriptions
 
 This comparison and the next ran on 48 one-core servers with clients on other machines, as in
-[docs/scaling.md](../docs/scaling.md). Each row is one run of 20 to 30 measured seconds. Like runs differ by up to a factor
+[Earlier figures](earlier-figures.md). Each row is one run of 20 to 30 measured seconds. Like runs differ by up to a factor
 of 2.6 at p99, so only large gaps count.
 
 Tidewell in full, with [direct.patch](../experiments/direct-subscriptions/README.md). All three rows are from one commit.

@@ -66,4 +66,11 @@ then needs an announcement, which renames only the survivor.
 | **Greetings list the histories that a recorded restore has ended** | Chosen. A node stops if a founder that it has dialled itself lists its name. The other side runs on only if it has a founder to say that. |
 
 A drill that dials the live nodes still stops nothing. The price is that a drill's folder, started at a live founder's address, stops the live nodes until it is taken away.
-The rule goes by the saved copy of the catalog, so a node that is killed between the record and that save falls back on the count.
+
+The rule goes by the saved copy of the catalog, and no write waits for that file. So a founder that was killed between the record and that save fell back on the count, and stopped while the history that it had ended ran on.
+
+| Option | Outcome |
+| --- | --- |
+| Hold the shards until the copy is saved | It covers a lone survivor, but not a founder that hears of the record later than the leaders. |
+| Look for the record in the node's own log before stopping | The same gap, and the entry may not be committed. |
+| **The count never stops a named folder that lacks its record** | Chosen. It turns clients away and runs on, so its log or its peers can still give it the record. Its shards are held anyway. |

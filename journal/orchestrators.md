@@ -17,3 +17,8 @@ a service named braid.
 **Addresses.** Nodes already coped with moving. The test that moves all three in turn, under load, hung instead in its clients. They had
 learnt addresses only when they opened, and writers every 30 s, so they were left with three dead ones. A client now asks after
 each node that it loses, at growing intervals.
+
+With one shard that test hung again now and then. A reader then uses one node, and does not notice the loss of the others. If its node
+moved last, it was left with the three first addresses. Asking at intervals would cost every idle client, and still lose to a quick
+rollout. So a node tells its connected clients of each changed address in its catalog (`AddressNews`, `NewAddressesTest`). A client that
+is connected to no node throughout still needs a name that leads to one.

@@ -50,3 +50,16 @@ Each was found by reading, and then shown by a test. The first two were also sho
 | The survivor has lost a history file. A node returns with an equal log. | Equal ids were taken for equal data, so the last sound copy of the file went. | It stays set aside while no present replica is whole. Repairs do not use it, since its files can differ after the fork. Damage that nobody has found yet is not covered. |
 
 `OldRecoveriesTest.givenUpNodesFollowTheRecoveryAtAnOperatorsWord` gave its consent to nodes that had nothing to give up. They now write first, and must stop.
+
+## A recovery that is heard of while the node stops
+
+Seed 9002331 of `RivalHistories` left a folder that the salvage refused. The first guess was that the node and the salvage define "left out" differently. A log line showed a race instead: a stop takes up to
+two seconds, to save the comparisons and report to the catalog, and meanwhile the node's copy of the catalog got and saved a second shard's recovery. The node now checks again just before it exits, and runs on
+until it has compared that shard too. Freezing the copy would also have made the folder consistent, but the operator would then salvage and consent twice. `RecoveryWhileStoppingTest` fails without the check.
+
+## Two more ways for a stray consent
+
+| Order of events | What happened | Now |
+| --- | --- | --- |
+| A disk has been full since before the upgrade, so it has no `no-consent-asked`. | The missing file passed for a stop, and the node deleted an acknowledged write. | A stop renames the file, so only something that is there counts. The new name has the checksum of the last recovery, so a later one asks anew. A node with no file to rename takes the operator's, and stops once more. |
+| A node with a left-out catalog has not stopped yet, and becomes the survivor of the catalog's recovery. | Any consent gave up its tables. | The refusal saves a comparison as a stop does, and the consent must cover it. |

@@ -37,16 +37,16 @@ final class GrowthProbe {
     private long delivered;
     private long longestWait;
 
-    private GrowthProbe(int nodes) {
+    private GrowthProbe(int nodes, int founded) {
         this.nodes = nodes;
         world.network().setLatency(900, 1_100);
         var tuning = Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20, 5_000_000, 1 << 20);
-        cluster = new SimCluster(world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, tuning).inZones(3));
-        cluster.nodes.forEach(node -> hosts.add(node.name()));
+        cluster = new SimCluster(world, new Plan(founded, 0, Policy.DEFAULT, tuning).inZones(3).followingLoad());
+        IntStream.range(0, nodes).forEach(node -> hosts.add("db" + node));
     }
 
     public static void main(String[] arguments) {
-        new GrowthProbe(Integer.parseInt(arguments[0])).run();
+        new GrowthProbe(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[arguments.length - 1])).run();
     }
 
     private void run() {
@@ -55,6 +55,7 @@ final class GrowthProbe {
         int streams = Math.round(nodes * 500f / 912);
         cluster.createFeed("changes", List.of("orders"), List.of(), streams);
         IntStream.range(0, TEAMS).forEach(team -> startTeam(streams, nodes / 12));
+        grow();
         world.runFor(35_000_000); // The links of the founding close.
         IntStream.range(0, nodes * 4 / 3).forEach(writer -> startWriter());
         writesEachTurn = 7; // 3,125 a second for each node.
@@ -62,14 +63,42 @@ final class GrowthProbe {
         count();
 
         writesEachTurn = 0.35;
-        int leader = cluster.leaderOf(nodes / 2).orElseThrow().id();
+        int leader = cluster.leaderOf(openShards().get(nodes / 6)).orElseThrow().id();
         cut("a replica set's leader", node -> node == leader);
         cut("a zone", node -> node % 3 == 1);
         cut("the catalog's majority and a replica set's leader", node -> node < 2 || node == leader);
         writesEachTurn = 0;
         world.runFor(3_000_000);
         check(saved == sent && delivered == TEAMS * sent, "Changes are missing", sent, saved, delivered);
+        System.out.printf("%d open shards and %d ended; the catalog has %,d bytes%n", openShards().size(),
+                cluster.nodes.get(2).counter("shards_ended"), cluster.nodes.get(2).counter("catalog_bytes"));
         System.out.printf("%,d writes, each delivered to %d teams in sequence%n", sent, TEAMS);
+    }
+
+    /** Adds the other nodes under a light load: up to 48, and then all. */
+    private void grow() {
+        IntStream.range(0, 4).forEach(writer -> startWriter());
+        for (int size : new int[] {48, nodes}) {
+            if (cluster.nodes.size() < size) {
+                writesEachTurn = 0.35;
+                world.runFor(1_000_000);
+                longestWait = 0;
+                long start = world.nowMicros();
+                IntStream.range(cluster.nodes.size(), size).forEach(node -> cluster.addNode());
+                while (openShards().size() < size / 3) {
+                    check(world.nowMicros() - start < 120_000_000, "The new nodes get no writes", openShards());
+                    world.runFor(100_000);
+                }
+                long millis = (world.nowMicros() - start) / 1000;
+                world.runFor(5_000_000);
+                System.out.printf("%d nodes took writes after %d ms, with a longest wait of %d ms%n", size, millis, longestWait / 1000);
+            }
+        }
+        writesEachTurn = 0;
+    }
+
+    private List<Integer> openShards() {
+        return cluster.nodes.get(2).node().context().catalog().shardMap().now().shards();
     }
 
     private void count() {
@@ -151,7 +180,7 @@ final class GrowthProbe {
     private BraidClient connect(SimHost host) {
         hosts.add(host.name());
         return BraidClient.builder()
-                .servers(cluster.nodes.subList(nodes / 2, nodes / 2 + 3).stream().map(SimNode::address).toList())
+                .servers(cluster.nodes.subList(cluster.nodes.size() / 2 - 1, cluster.nodes.size() / 2 + 2).stream().map(SimNode::address).toList())
                 .loop(host.loop(), host.network())
                 .build();
     }

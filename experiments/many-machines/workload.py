@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints a workload with four teams and Tidewell's load for each node: workload.py NODES, a multiple of 48."""
+"""Prints a workload with four teams and Tidewell's load for each node: workload.py NODES [RATE...].
+
+NODES is a multiple of 48. With rising rates, the writes a second go up to each in turn, for 20 s.
+"""
 import json
 import pathlib
 import sys
@@ -19,4 +22,14 @@ workload.update(
     loads=copies * workload["loads"],
     teams=[{"name": "live", "count": 4, "workers": copies * 4}],
 )
+if rates := [int(rate) for rate in sys.argv[2:]]:
+    usual = sum(load["rate"] for load in workload["loads"])
+    workload["loads"] = [
+        {**load, "rate": load["rate"] * (rate - before) // usual, **({"from_s": 20 * step} if step else {})}
+        for step, (before, rate) in enumerate(zip([0, *rates], rates))
+        for load in workload["loads"]
+    ]
+    workload.update(about=f"Steps up to {rates[-1]:,} writes a second on {nodes} nodes.", measure_s=20 * len(rates))
+    if rates != sorted(set(rates)) or len(workload["loads"]) > 256:
+        sys.exit(f"Give at most {128 // copies} rising rates.")
 print(json.dumps(workload, indent=1))

@@ -4,6 +4,7 @@ import braid.model.Position;
 import braid.model.Run;
 import braid.readiness.Arena;
 import braid.readiness.Harvest;
+import braid.index.IndexTotals;
 import braid.readiness.LiveLogs;
 import braid.readiness.Visits;
 import braid.readiness.Watchers;
@@ -73,7 +74,7 @@ public final class Live {
 
     /** Braid's way. */
     static final class Readiness implements Way {
-        final LiveLogs logs = new LiveLogs(List.of(), new Visits());
+        final LiveLogs logs = new LiveLogs(IndexTotals.EMPTY, List.of(), new Visits());
         final Watchers watchers = new Watchers();
         final List<PartitionSet> readers;
         final Position[] positions;

@@ -19,6 +19,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [backup-without-an-anchor](backup-without-an-anchor.md) | A backup from after an upgrade on full disks was restored unnoticed |
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
+| [busy-followers-never-applied](busy-followers-never-applied.md) | Followers with many empty entries applied none, so expired changes stayed |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
@@ -97,6 +98,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [full-disk-filled-the-heap](full-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed full |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
+| [given-start-lost-in-a-failover](given-start-lost-in-a-failover.md) | A failover forgot the start that a Go client was given |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
@@ -122,6 +124,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
+| [kafka-earliest-trusts-stamps-for-age](kafka-earliest-trusts-stamps-for-age.md) | Kafka's earliest took a low stamp for a great age |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
 | [kafka-group-stands-still-after-suspension](kafka-group-stands-still-after-suspension.md) | A librdkafka group that subscribed during an outage stands still afterwards |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
@@ -149,6 +152,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
+| [lost-arrival-released-a-hand-off](lost-arrival-released-a-hand-off.md) | A giver's arrival in a lost history released a hand-off |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |

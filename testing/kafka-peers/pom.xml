@@ -25,6 +25,12 @@
         </dependency>
         <dependency>
             <groupId>braid</groupId>
+            <artifactId>braid-http</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
             <artifactId>braid-local</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>

@@ -1,4 +1,4 @@
-"""What every test needs. The other modules add disks, Kafka's clients, connectors and PostgreSQL."""
+"""What every test needs. The other modules add disks and Kafka's clients."""
 import json, os, signal, time
 
 from .base import *

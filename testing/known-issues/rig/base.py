@@ -77,18 +77,6 @@ class Program(subprocess.Popen):
         return self.lines()
 
 
-def java(main, *arguments, classpath=JAR, heap='512m', **more):
-    """Starts a class, or a source file of programs/."""
-    start = SUITE / 'programs' / main if main.endswith('.java') else main
-    return Program(main, 'java', f'-Xmx{heap}', '-XX:+UseSerialGC', '-XX:-UsePerfData', f'-Djava.io.tmpdir={os.getcwd()}',
-                   '-cp', classpath, start, *arguments, **more)
-
-
-def jars(peer):
-    """Returns the class path of a profile of peers.xml."""
-    return (SUITE / f'target/{peer}.classpath').read_text().strip()
-
-
 def _give_up(*failure):
     sys.__excepthook__(*failure)
     os._exit(2)  # An orderly exit can hang in a Kafka client.

@@ -11,16 +11,24 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.wire.Records;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the catalog. It may be behind, and goes back only if its {@link #history} was lost. */
@@ -86,6 +94,35 @@ public interface Catalog {
                     .toList();
         }
 
+        /**
+         * Returns this recovery without what can have cost no change: the stamps before a shard began, and a shard that takes no
+         * changes or has kept all up to its end.
+         */
+        Recovery ofChanges(ShardMap map, IntPredicate hasNotBegun) {
+            IntToLongFunction kept = each -> {
+                ShardRange range = map.range(each);
+                if (range == null) {
+                    return hasNotBegun.test(each) ? SPARED : keptIn(each);
+                }
+                return keptIn(each) >= range.until() ? SPARED : Math.max(keptIn(each), range.since());
+            };
+            if (isRestore()) {
+                return ofAll(
+                                IntStream.range(0, restored.size())
+                                        .mapToLong(kept)
+                                        .boxed()
+                                        .toList(),
+                                recordedAt,
+                                noticedIn,
+                                shift)
+                        .at(millis);
+            }
+            long own = kept.applyAsLong(shard);
+            return own == SPARED
+                    ? ofAll(List.of(SPARED), List.of(), List.of(), shift).at(millis)
+                    : new Recovery(shard, own, restored, recordedAt, noticedIn, shift, millis);
+        }
+
         public boolean isRestore() {
             return !restored.isEmpty();
         }
@@ -101,15 +138,34 @@ public interface Catalog {
 
         /** Returns the stamp up to which a shard is sure to be as it was. */
         public long keptIn(int other) {
-            return isRestore() ? restored.get(other) : other == shard ? stamp : SPARED;
+            if (isRestore()) {
+                return other < restored.size() ? restored.get(other) : SPARED;
+            }
+            return other == shard ? stamp : SPARED;
         }
     }
 
     /** Returns the cluster's random id, or 0 while it is not known. */
     long cluster();
 
-    /** Returns the number of shards, or 0 until the cluster has formed. */
+    /**
+     * Returns the number of founding shards, or 0 until the cluster has formed. It fixes the slots. These shards keep the groups
+     * and intakes, also after their slots have moved.
+     */
     int shards();
+
+    /** Returns which shards have the changes. It is the same object until that changes. Any thread may ask. */
+    ShardMap shardMap();
+
+    /** Returns every shard but the catalog's, by number: the founding ones, and those of the {@link #shardMap}. */
+    default List<Integer> shardIds() {
+        return IntStream.concat(
+                        IntStream.range(0, shards()),
+                        shardMap().ranges().stream().mapToInt(ShardRange::shard))
+                .distinct()
+                .boxed()
+                .toList();
+    }
 
     int nodes();
 
@@ -131,11 +187,13 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
-    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
+    /** Returns a count that rises whenever this copy learns that a feed may have been dropped, or a table has grown. */
     long drops();
 
     /** Returns a number that changes when the catalog is forced back to life, and may have lost tables. Any thread may ask. */
     long epoch();
+
+    Edition edition();
 
     /** Returns a number that changes with the {@link #epoch}, and also when the catalog is restored. Any thread may ask. */
     default long history() {
@@ -144,6 +202,16 @@ public interface Catalog {
 
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
+
+    /** Returns the same, each {@linkplain Recovery#ofChanges as it bears on changes}. */
+    default List<Recovery> recoveriesOfChanges() {
+        return recoveries().isEmpty()
+                ? List.of()
+                : all(Schema.RECOVERY, "").stream()
+                        .sorted(Comparator.comparingInt(Schema.Forced::number))
+                        .map(each -> Objects.requireNonNullElse(each.ofChanges(), each.recovery()))
+                        .toList();
+    }
 
     /** Returns the restores and recoveries that may have lost committed changes, but for earlier releases', from which groups have long gone on. */
     default Set<Recovery> losses() {
@@ -163,8 +231,25 @@ public interface Catalog {
     /** Decodes the records of a kind whose names start so, in the order of their names as text. */
     <T> List<T> all(Kind<T> kind, String namePrefix);
 
+    /** Returns the names of the records of a kind, in their order as text. */
+    List<String> namesOf(Kind<?> kind);
+
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);
+
+    /** Calls back with the ids of the tables and feeds that a change has made, altered or dropped, before {@link #onChange}. */
+    void onFeedsChanged(Consumer<Set<Integer>> listener);
+
+    /** Calls back after each change of the {@link #shardMap}. */
+    default void onShardsMoved(Runnable listener) {
+        ShardMap[] known = {shardMap()};
+        onChange(() -> {
+            if (!known[0].equals(shardMap())) {
+                known[0] = shardMap();
+                listener.run();
+            }
+        });
+    }
 
     /** Completes once this copy has all that was committed before the call, or soon fails with a retry hint. */
     CompletableFuture<Void> refresh();

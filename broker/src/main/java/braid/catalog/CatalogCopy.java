@@ -1,7 +1,5 @@
 package braid.catalog;
 
-import static java.util.stream.Collectors.toUnmodifiableMap;
-
 import braid.catalog.Schema.Branch;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
@@ -21,6 +19,8 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.wire.Bytes;
 import braid.wire.Records;
@@ -32,11 +32,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,7 +59,9 @@ public final class CatalogCopy implements Catalog {
     private final List<String> seeds;
     private final CopyFile file;
     private final List<Runnable> listeners = new ArrayList<>();
-    private final NavigableMap<String, Fact> facts = new TreeMap<>();
+    private final List<Consumer<Set<Integer>>> feedListeners = new ArrayList<>();
+    private Facts facts = new Facts();
+    private Set<Integer> changedFeeds = new TreeSet<>();
 
     // What the data path asks for is kept decoded.
     private final Map<Integer, Member> members = new TreeMap<>();
@@ -65,10 +69,12 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
     private final KnownDates dates = new KnownDates();
-    private @Nullable Map<Integer, Feed> tables;
+    private TableMap tables = TableMap.EMPTY;
+    private long partitions;
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private volatile Charter charter = Charter.NONE;
+    private volatile ShardMap shardMap = ShardMap.NONE;
     private volatile Branch branch;
     private String historyName;
 
@@ -78,15 +84,16 @@ public final class CatalogCopy implements Catalog {
     private Supplier<CompletableFuture<Void>> refresher =
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
-    private long bytes;
-    private long drops;
+
+    private final AtomicLong drops = new AtomicLong();
     private boolean hasBeenCurrent;
+    private boolean shardMapIsStale;
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
         self = config.id();
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
+        file = new CopyFile(host, config.id(), () -> facts.all(), this::historyName);
         List<Fact> saved = file.load();
         branch = branchIn(saved);
         historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
@@ -158,6 +165,11 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
+    public ShardMap shardMap() {
+        return shardMap;
+    }
+
+    @Override
     public int nodes() {
         return members.size();
     }
@@ -196,11 +208,6 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public Map<Integer, Feed> tables() {
-        if (tables == null) {
-            tables = feedsById.values().stream()
-                    .filter(Feed::isTable)
-                    .collect(toUnmodifiableMap(Feed::id, feed -> feed));
-        }
         return tables;
     }
 
@@ -227,20 +234,33 @@ public final class CatalogCopy implements Catalog {
 
     /** Returns what was last written under a key. One that never was counts as removed. */
     public Fact factAt(String key) {
-        return facts.getOrDefault(key, new Fact(key, Stamps.NONE, Bytes.EMPTY));
+        return Objects.requireNonNullElse(facts.get(key), new Fact(key, Stamps.NONE, Bytes.EMPTY));
     }
 
     @Override
     public <T> List<T> all(Kind<T> kind, String namePrefix) {
-        return under(kind.key(namePrefix))
+        return facts.under(kind.key(namePrefix))
                 .filter(fact -> !fact.isRemoved())
                 .map(fact -> Records.decode(kind.type(), fact.value()))
                 .toList();
     }
 
     @Override
+    public List<String> namesOf(Kind<?> kind) {
+        return facts.under(kind.prefix())
+                .filter(fact -> !fact.isRemoved())
+                .map(fact -> fact.key().substring(kind.prefix().length()))
+                .toList();
+    }
+
+    @Override
     public void onChange(Runnable listener) {
         listeners.add(listener);
+    }
+
+    @Override
+    public void onFeedsChanged(Consumer<Set<Integer>> listener) {
+        feedListeners.add(listener);
     }
 
     @Override
@@ -301,7 +321,7 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public long drops() {
-        return drops;
+        return drops.get();
     }
 
     @Override
@@ -327,13 +347,23 @@ public final class CatalogCopy implements Catalog {
         return version;
     }
 
+    @Override
     public Edition edition() {
         return new Edition(charter.epoch(), branch.number(), version);
     }
 
     /** Returns the size of the keys and values. */
     public long bytes() {
-        return bytes;
+        return facts.bytes();
+    }
+
+    public int factCount() {
+        return facts.count();
+    }
+
+    /** Returns how many partitions the tables have in all. */
+    public long partitions() {
+        return partitions;
     }
 
     /**
@@ -347,15 +377,18 @@ public final class CatalogCopy implements Catalog {
         long after = !older.sharesHistoryWith(edition()) || older.version() < purgedThrough()
                 ? Stamps.NONE
                 : older.version();
-        return facts.values().stream()
-                .filter(fact -> fact.stamp() > after || isCharter(fact) || isBranch(fact))
+        if (after == Stamps.NONE) {
+            return facts.all();
+        }
+        Stream<Fact> ofHistory =
+                Stream.concat(facts.under(Schema.CHARTER.prefix()), facts.under(Schema.BRANCH.prefix()));
+        return Stream.concat(facts.after(after), ofHistory.filter(fact -> fact.stamp() <= after))
+                .sorted(Comparator.comparing(Fact::key))
                 .toList();
     }
 
     public List<Fact> tombstonesThrough(long stamp) {
-        return facts.values().stream()
-                .filter(fact -> fact.isRemoved() && fact.stamp() <= stamp)
-                .toList();
+        return facts.tombstonesThrough(stamp);
     }
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
@@ -390,7 +423,15 @@ public final class CatalogCopy implements Catalog {
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
-            var unused = file.save();
+            if (news.stream().anyMatch(fact -> isCharter(fact) || isBranch(fact))) {
+                file.outdate();
+            }
+            file.append(news);
+            Set<Integer> feeds = changedFeeds;
+            if (!feeds.isEmpty()) {
+                changedFeeds = new TreeSet<>();
+                List.copyOf(feedListeners).forEach(listener -> listener.accept(feeds));
+            }
             List.copyOf(listeners).forEach(Runnable::run);
         }
     }
@@ -413,14 +454,15 @@ public final class CatalogCopy implements Catalog {
         charter = charterIn(news, charter);
         for (Fact fact : news) {
             // A value that came in a message shares the whole message's array.
-            Fact old = facts.put(
-                    fact.key(),
-                    new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy())));
-            bytes += fact.value().length()
-                    + (old == null ? fact.key().length() : -old.value().length());
+            facts.put(new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy())));
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
+        if (shardMapIsStale
+                || shardMap.ranges().isEmpty()
+                || news.stream().anyMatch(fact -> fact.key().startsWith(Schema.RANGE.prefix()))) {
+            indexRanges();
+        }
         dates.onCopyChanged(Objects.requireNonNullElse(get(Schema.DATES, ""), Dates.NONE), epoch());
     }
 
@@ -457,21 +499,25 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
-        tables = null;
+        file.outdate();
+        changedFeeds.addAll(feedsById.keySet());
+        List.of(members, holdings, feedsById, feedsByName).forEach(Map::clear);
+        facts = new Facts();
+        tables = TableMap.EMPTY;
         slow = Set.of();
         recoveries = List.of();
-        bytes = 0;
-        drops++;
+        shardMapIsStale = true;
+        partitions = 0;
+        drops.incrementAndGet();
     }
 
     private void forget(Fact fact) {
         facts.remove(fact.key());
-        bytes -= fact.key().length() + fact.value().length();
+        file.outdate();
     }
 
     private long purgedThrough() {
-        return purgedThroughIn(under(Schema.PURGED.prefix()).toList());
+        return purgedThroughIn(facts.under(Schema.PURGED.prefix()).toList());
     }
 
     private static long purgedThroughIn(List<Fact> some) {
@@ -492,8 +538,11 @@ public final class CatalogCopy implements Catalog {
         } else if (key.startsWith(Schema.HOLDING.prefix()) && !fact.isRemoved()) {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
+        } else if (key.startsWith(Schema.HOLDING.prefix())) {
+            holdings.remove(
+                    Integer.parseInt(key.substring(Schema.HOLDING.prefix().length())));
         } else if (key.startsWith(Schema.FEED.prefix())) {
-            drops += fact.isRemoved() ? 1 : 0;
+            drops.addAndGet(fact.isRemoved() ? 1 : 0);
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
         } else if (key.startsWith(Schema.SLOW.prefix())) {
             slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
@@ -505,11 +554,24 @@ public final class CatalogCopy implements Catalog {
         }
     }
 
+    private void indexRanges() {
+        Map<Integer, ShardRange> ranges = new HashMap<>();
+        ShardMap.founding(shards()).ranges().forEach(range -> ranges.put(range.shard(), range));
+        all(Schema.RANGE, "").forEach(range -> ranges.put(range.shard(), range));
+        ShardMap indexed = new ShardMap(ranges.values());
+        shardMap = indexed.equals(shardMap) ? shardMap : indexed;
+        shardMapIsStale = false;
+    }
+
     private void indexFeed(int id) {
-        tables = null;
+        changedFeeds.add(id);
         Feed old = feedsById.remove(id);
         if (old != null) {
             feedsByName.remove(old.name(), old); // The same delta may already have given the name to a new feed.
+            if (old.isTable()) {
+                tables = tables.with(id, null);
+                partitions -= old.tables().get(0).partitions();
+            }
         }
         Definition definition = get(Schema.FEED, id);
         if (definition != null) {
@@ -520,23 +582,23 @@ public final class CatalogCopy implements Catalog {
                             .map(Committed::layout)
                             .sorted(Comparator.comparingLong(Layout::version))
                             .toList());
+            drops.addAndGet(old != null && !old.tables().equals(feed.tables()) ? 1 : 0);
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
+            if (feed.isTable()) {
+                tables = tables.with(id, feed);
+                partitions += feed.tables().get(0).partitions();
+            }
         }
     }
 
     /** A feed's record says which of its layouts are dropped, so those need not stay as empty values. */
     private void forgetDroppedLayouts(Feed feed) {
         String prefix = Schema.LAYOUT.key(Committed.under(feed.id()));
-        for (Fact fact : under(prefix).toList()) {
+        for (Fact fact : facts.under(prefix).toList()) {
             if (feed.hasDropped(Long.parseLong(fact.key().substring(prefix.length())))) {
                 forget(fact);
             }
         }
-    }
-
-    private Stream<Fact> under(String prefix) {
-        return facts.tailMap(prefix).values().stream()
-                .takeWhile(fact -> fact.key().startsWith(prefix));
     }
 }

@@ -10,7 +10,8 @@ public final class HandOffIndexes {
     private final Map<Integer, HandOffIndex> byFeed = new HashMap<>();
 
     public HandOffIndexes(Catalog catalog) {
-        catalog.onChange(() -> byFeed.keySet().removeIf(feed -> catalog.feed(feed) == null));
+        catalog.onFeedsChanged(feeds ->
+                feeds.stream().filter(feed -> catalog.feed(feed) == null).forEach(byFeed::remove));
     }
 
     @SuppressWarnings("ReferenceEquality") // To compare the layouts would cost what the index saves.

@@ -29,8 +29,13 @@ public final class HistoryName {
 
     private HistoryName() {}
 
-    /** Throws unless a folder has a cluster's data, and has never been of a history with this name. */
-    public static void requireNew(Disk disk, String name) throws IOException {
+    /**
+     * Throws unless a folder has a cluster's data, and has never been of a history with this name.
+     *
+     * @param hasRun whether a node has started on the folder since it got its present name. That name then counts as used,
+     *     though the copy of the catalog, which is saved in the background, may not list it yet.
+     */
+    public static void requireNew(Disk disk, String name, boolean hasRun) throws IOException {
         if (!VALID.matcher(name).matches()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -43,7 +48,8 @@ public final class HistoryName {
                     ErrorCode.NOT_FOUND,
                     "The folder has no data of a cluster. Put the backup in place first. An empty folder needs no command.");
         }
-        if (CatalogCopy.branchIn(facts).names().contains(name)) {
+        if (CatalogCopy.branchIn(facts).names().contains(name)
+                || (hasRun && read(disk).equals(name))) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "This folder has been of a history named '%s' already. Give each restore a new name."

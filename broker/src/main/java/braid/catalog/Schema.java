@@ -5,8 +5,12 @@ import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.Table;
 import braid.model.Token;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,9 @@ public final class Schema {
 
     /** By shard. */
     public static final Kind<Holding> HOLDING = new Kind<>("shard/", Holding.class);
+
+    /** By shard, once it has begun. A founding shard has none until it ends. */
+    public static final Kind<ShardRange> RANGE = new Kind<>("range/", ShardRange.class);
 
     /** By feed id. */
     public static final Kind<Definition> FEED = new Kind<>("feed/", Definition.class);
@@ -261,6 +268,10 @@ public final class Schema {
             return new Definition(feed.withSettled(proposal, homes), ticket, firstEra, firstOffset, lastJump);
         }
 
+        public Definition withTable(Table newer) {
+            return new Definition(feed.withTable(newer), ticket, firstEra, firstOffset, lastJump);
+        }
+
         public Definition prunedLike(Feed pruned) {
             return new Definition(
                     feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket, firstEra, firstOffset, lastJump);
@@ -285,15 +296,39 @@ public final class Schema {
      * A forced recovery of a shard from the log of one survivor.
      *
      * @param keepsAll whether a second survivor showed that this log has all that was committed
+     * @param ofChanges the recovery {@linkplain Catalog.Recovery#ofChanges as it bears on changes}, or null if that is the same
      */
     public record Forced(
-            int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll) {
+            int number,
+            Catalog.Recovery recovery,
+            int survivor,
+            List<Integer> missing,
+            long ticket,
+            boolean keepsAll,
+            Catalog.@Nullable Recovery ofChanges) {
+        public Forced(
+                int number,
+                Catalog.Recovery recovery,
+                int survivor,
+                List<Integer> missing,
+                long ticket,
+                boolean keepsAll) {
+            this(number, recovery, survivor, missing, ticket, keepsAll, null);
+        }
+
         public Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {
             this(number, recovery, survivor, missing, ticket, false);
         }
 
         public Forced numbered(int other) {
-            return new Forced(other, recovery, survivor, missing, ticket, keepsAll);
+            return new Forced(other, recovery, survivor, missing, ticket, keepsAll, ofChanges);
+        }
+
+        /** Notes how the recovery bears on changes. That follows from the map of this moment, and must not change with it. */
+        public Forced amid(ShardMap map, IntPredicate hasNotBegun) {
+            Catalog.Recovery narrowed = recovery.ofChanges(map, hasNotBegun);
+            return new Forced(
+                    number, recovery, survivor, missing, ticket, keepsAll, narrowed.equals(recovery) ? null : narrowed);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
  * @param advertise the address at which clients and other nodes reach it
  * @param founders the advertised addresses of nodes 0, 1 and 2, which hold the catalog at first
  * @param clusterSize how many nodes a new cluster waits for before it places its shards
- * @param shards how many shards a new cluster gets; 0 for two a node, and at least 12
+ * @param shards how many shards a new cluster gets for good; 0 for two a node, and at least 12; or {@link #FOLLOW_LOAD}
  * @param http the advertised address of the HTTP frontend, or empty
  * @param kafka the advertised address of the Kafka frontend, or empty
  */
@@ -26,6 +26,15 @@ public record NodeConfig(
         String kafka,
         Policy policy,
         Tuning tuning) {
+    /** In the place of a number of shards: each replica set has one, and they split, merge and move as the nodes and the load change.
+     * That shortens a small cluster's tick, and lets any cluster grow. It is off by default, and only for trials, until the checks in
+     * journal/balancing.md have passed.
+     */
+    public static final int FOLLOW_LOAD = -1;
+
+    public boolean followsLoad() {
+        return shards == FOLLOW_LOAD;
+    }
 
     /**
      * What this node's file asks for as the {@link ClusterSettings}. Every node follows those of the catalog instead.
@@ -53,6 +62,7 @@ public record NodeConfig(
      * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone
      * @param keptFromBytesPerSecond the rate of compressed pieces from which the journal keeps its segments as history
      * @param fanOut the most nodes that a proxy sends to; at least 2, and the same on every node
+     * @param endedStayMicros how long an ended shard stays at least. Only it can tell a writer whether it has saved a batch
      */
     public record Tuning(
             long tickMicros,
@@ -65,7 +75,8 @@ public record NodeConfig(
             long headStartMicros,
             long catalogBytesBeforePruning,
             long keptFromBytesPerSecond,
-            int fanOut) {
+            int fanOut,
+            long endedStayMicros) {
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
 
@@ -90,7 +101,8 @@ public record NodeConfig(
                     headStartMicros,
                     catalogBytesBeforePruning,
                     48 << 20,
-                    32);
+                    32,
+                    600_000_000);
         }
 
         public Tuning keepingFrom(long bytesPerSecond) {
@@ -105,7 +117,8 @@ public record NodeConfig(
                     headStartMicros,
                     catalogBytesBeforePruning,
                     bytesPerSecond,
-                    fanOut);
+                    fanOut,
+                    endedStayMicros);
         }
 
         public Tuning withFanOut(int most) {
@@ -120,7 +133,24 @@ public record NodeConfig(
                     headStartMicros,
                     catalogBytesBeforePruning,
                     keptFromBytesPerSecond,
-                    most);
+                    most,
+                    endedStayMicros);
+        }
+
+        public Tuning retiringAfter(long micros) {
+            return new Tuning(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readersTogether,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    keptFromBytesPerSecond,
+                    fanOut,
+                    micros);
         }
     }
 }

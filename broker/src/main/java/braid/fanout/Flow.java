@@ -1,14 +1,17 @@
 package braid.fanout;
 
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Page;
 import braid.model.Position;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +128,7 @@ final class Flow implements PageSource.Sink {
         snapshot = null;
         if (subscribers.remove(subscriber) && subscribers.isEmpty()) {
             leftAt = flows.now();
+            flows.activate(this);
             boolean mayComeBack = !subscriber.isOpen(); // An open one has found a better flow, or has stalled.
             if (!mayComeBack || failed || !topic.isSlowToOpen() || flows.hasTooManyUnattended()) {
                 close();
@@ -135,6 +139,28 @@ final class Flow implements PageSource.Sink {
     /** Returns whether it has waited long enough for a reader to come back. */
     boolean isAbandoned() {
         return !hasSubscribers() && flows.now() - leftAt >= KEEP_SLOW_MICROS;
+    }
+
+    /** Returns whether it has nothing to drop, to release or to join until a page or another flow comes. */
+    boolean isAtRest() {
+        return hasSubscribers()
+                && sharedRead.flows.size() == 1
+                && withheld == 0
+                && !ring.start().isBefore(ring.head());
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** A quiet stream may wait long for its next empty page, and until then two flows of it could not become one. */
+    void askToCatchUp() {
+        if (!closed && isTrailing() && !ring.start().isBefore(ring.head())) {
+            sharedRead.flows.stream()
+                    .filter(other -> other.hasPassed(ring.head()))
+                    .toList()
+                    .forEach(other -> await(other.ring.head().completeStamp()));
+        }
     }
 
     void close() {
@@ -218,7 +244,13 @@ final class Flow implements PageSource.Sink {
     }
 
     void pump() {
-        subscribers().forEach(Subscriber::pump);
+        Page newest = ring.newest();
+        for (Subscriber subscriber : subscribers()) {
+            // The first to take a page moves the flow on. For the others there is less to do.
+            if (newest == null || taken.isBefore(newest.to()) || !subscriber.tryToTake(this, newest)) {
+                subscriber.pump();
+            }
+        }
         if (ring.bytes() > flows.ringBytes(isTrailing())) {
             trim();
             goOn();
@@ -242,6 +274,36 @@ final class Flow implements PageSource.Sink {
     @Override
     public void onFailed(BraidException reason) {
         failed = true;
+        if (reason.code() == ErrorCode.CURSOR_EXPIRED
+                && subscribers.stream()
+                        .anyMatch(each -> each.isReady() && each.position().isBefore(ring.head()))) {
+            serveThenDismiss(reason);
+        } else {
+            dismissAll(reason);
+        }
+    }
+
+    /**
+     * Sends the pages before the failure, once the cursors have been checked. A subscriber that left without any would start
+     * a new flow at the same place, which could fail as early each time.
+     */
+    private void serveThenDismiss(BraidException reason) {
+        subscribers().forEach(Subscriber::pump); // The pages may have come in this turn, and no check have begun.
+        List<CompletableFuture<Boolean>> checks = subscribers.stream()
+                .flatMap(subscriber -> subscriber.pendingCheck().stream())
+                .map(check -> check.handle((sound, refusal) -> true))
+                .toList();
+        Runnable finish = () -> {
+            subscribers().forEach(Subscriber::pump);
+            if (!closed) {
+                dismissAll(reason);
+            }
+        };
+        Loop loop = flows.loop();
+        Futures.whenDone(loop, Futures.all(checks), answered -> loop.execute(finish), loop::fail);
+    }
+
+    private void dismissAll(BraidException reason) {
         if (!hasSubscribers()) {
             close();
         }

@@ -1,14 +1,17 @@
 package braid.fanout;
 
+import braid.catalog.Keeping;
 import braid.host.Loop;
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
 import braid.model.BraidException;
-import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.LossJudge;
 import java.util.ArrayList;
@@ -36,11 +39,8 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
-    /** For what has been fetched ahead by all flows whose subscribers can take nothing just now. */
-    private static final int WAITING_PART_OF_HEAP = 8;
-
-    /** That is checked at each sweep, and sooner if this part of the heap has come in pages. */
-    private static final int UNCHECKED_PART_OF_HEAP = 64;
+    /** What flows hold is checked at each sweep, and sooner if this part of their memory has come in pages. */
+    private static final int UNCHECKED_PART = 16;
 
     /** Readers that come in a crowd wait this long for the rest of it, so that the hindmost is known. */
     private static final long CROWD_MICROS = 20_000;
@@ -56,8 +56,15 @@ final class Flows {
 
     private final NodeContext context;
     private final Sources sources;
+
+    /** Half is for pages that somebody has taken, and half for flows whose subscribers can take nothing just now. */
+    private final NodeMemory.Pool memory;
+
     private final Map<FlowKey, SharedRead> sharedReads = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
+    /** The flows that are not {@linkplain Flow#isAtRest at rest}. Sweeps visit only these. */
+    private final Set<Flow> active = new LinkedHashSet<>();
+
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
 
@@ -76,6 +83,7 @@ final class Flows {
         this.openings = openings;
         this.context = context;
         this.sources = sources;
+        this.memory = context.host().memory().pool(MemoryUse.PAGES);
         this.dispatcher = new PageDispatcher(context);
         this.judge = new LossJudge(context.catalog(), context.leaders());
         context.loop().every(SWEEP_MICROS, this::sweep);
@@ -116,7 +124,14 @@ final class Flows {
         }
     }
 
+    void activate(Flow flow) {
+        if (!flow.isClosed()) {
+            active.add(flow);
+        }
+    }
+
     void onPage(Flow flow, Page page) {
+        activate(flow);
         boolean trails = flow.isTrailing();
         if (trails) {
             flow.sharedRead.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
@@ -124,7 +139,7 @@ final class Flows {
         flow.sharedRead.join(flow);
         dispatcher.onPage(flow, page, trails);
         uncheckedBytes += page.weight();
-        if (uncheckedBytes > context.host().heapBytes() / UNCHECKED_PART_OF_HEAP) {
+        if (uncheckedBytes > memory.limit() / UNCHECKED_PART) {
             uncheckedBytes = 0;
             loop().execute(this::limitWaitingFlows);
         }
@@ -132,6 +147,7 @@ final class Flows {
 
     void forget(Flow flow) {
         all.remove(flow);
+        active.remove(flow);
         trailing.remove(flow);
         if (flow.sharedRead.flows.remove(flow) && flow.sharedRead.flows.isEmpty()) {
             topicsWithFlows--;
@@ -164,7 +180,7 @@ final class Flows {
 
     /** Returns a ring's share of the budget. Readers who are behind take none of it from those who are live. */
     long ringBytes(boolean trails) {
-        long share = context.config().tuning().ringBytes() / Math.max(1, topicsWithFlows);
+        long share = Math.min(context.config().tuning().ringBytes(), memory.limit() / 2) / Math.max(1, topicsWithFlows);
         return Math.min(trails ? MAX_TRAILING_RING_BYTES : MAX_RING_BYTES, share);
     }
 
@@ -173,8 +189,18 @@ final class Flows {
         return 1_000_000L * bytes * laggards / context.config().tuning().historyBytesPerSecond();
     }
 
-    Dates dates() {
-        return context.catalog().dates();
+    /** Makes a snapshot the remedy for an expired cursor, if the view has one. Only the client's own node does so. */
+    BraidException withRemedy(BraidException reason, FlowKey key) {
+        View view = key.view();
+        Feed feed = reason.code() == ErrorCode.CURSOR_EXPIRED && key.relayed() && !view.firstLayout()
+                ? context.catalog().feed(view.feed())
+                : null;
+        return feed == null || !Keeping.hasSnapshots(context.catalog(), feed)
+                ? reason
+                : new BraidException(
+                        reason.code(),
+                        reason.getMessage().replace(" Reload your copy, then read from earliest.", "")
+                                + " Empty your copy, then read from snapshot, or move the group there with 'braid group seek --to snapshot'.");
     }
 
     boolean areGroupsInDoubt() {
@@ -194,7 +220,7 @@ final class Flows {
     }
 
     private List<Flow> unattended() {
-        return all.stream().filter(flow -> !flow.hasSubscribers()).toList();
+        return active.stream().filter(flow -> !flow.hasSubscribers()).toList();
     }
 
     private SharedRead sharedReadOf(FlowKey topic) {
@@ -256,6 +282,7 @@ final class Flows {
         all.add(flow);
         topicsWithFlows += sharedRead.flows.isEmpty() ? 1 : 0;
         sharedRead.flows.add(flow);
+        sharedRead.flows.forEach(this::activate);
         if (flow.isTrailing()) {
             trailing.add(flow);
         }
@@ -277,7 +304,7 @@ final class Flows {
         unattended().stream().filter(Flow::isAbandoned).forEach(Flow::close);
         laggards = 0;
         trailing.clear();
-        all.stream().filter(Flow::isTrailing).forEach(trailing::add);
+        active.stream().filter(Flow::isTrailing).forEach(trailing::add);
         for (Flow flow : trailing) {
             laggards += flow.subscribers().size();
         }
@@ -285,8 +312,9 @@ final class Flows {
         laggards += ready.size();
         long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - trailing.size());
         long turnBegan = now() - TURN_MICROS;
-        for (Flow flow : List.copyOf(all)) {
+        for (Flow flow : List.copyOf(active)) {
             flow.sharedRead.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
+            flow.askToCatchUp();
             flow.trim();
             flow.goOn();
             if (flow.isStalledSince(turnBegan)
@@ -294,18 +322,24 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
+        active.removeIf(Flow::isAtRest);
         limitWaitingFlows();
         placeQueuedSoon();
     }
 
     /** Closes those that have waited longest. Their subscribers get new flows when they can take more. */
     private void limitWaitingFlows() {
+        if (heldInRings() > memory.limit()) {
+            List.copyOf(active).forEach(Flow::trim); // Each filled its share while there were fewer.
+        }
+        memory.set(heldInRings());
         long now = now();
-        List<Flow> waiting = all.stream()
+        List<Flow> waiting = active.stream()
                 .filter(flow -> flow.hasSubscribers() && flow.isStalledSince(now))
                 .sorted(Comparator.comparingLong(Flow::takenAt).reversed())
                 .toList();
-        long room = context.host().heapBytes() / WAITING_PART_OF_HEAP;
+
+        long room = memory.limit() / 2;
         for (Flow flow : waiting) {
             if (room > 0) {
                 room -= flow.fetchedBytes();
@@ -313,6 +347,10 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
+    }
+
+    private long heldInRings() {
+        return active.stream().mapToLong(flow -> flow.ring.bytes()).sum();
     }
 
     /** One place will do for all of a topic who wait, and none for those whose shared read is coming. */

@@ -71,6 +71,11 @@ final class Ring {
         return position.isBefore(head) ? slotAfter(position).page : null;
     }
 
+    @Nullable
+    Page newest() {
+        return slots.isEmpty() ? null : slots.get(slots.size() - 1).page;
+    }
+
     private Slot slotAfter(Position position) {
         int low = 0;
         int high = slots.size() - 1;

@@ -11,8 +11,8 @@ import braid.model.Page;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.OutgoingSubscription;
-import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Subscribe;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,7 @@ final class Subscriber extends OutgoingSubscription {
     final long subscribedAt;
     final long openedAt;
     private final Flows flows;
+    private final PageBatch batch;
     private final String group;
     private final boolean hadEpoch;
     private Position position;
@@ -41,6 +42,7 @@ final class Subscriber extends OutgoingSubscription {
     Subscriber(Flows flows, Link link, Subscribe request) {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
+        this.batch = flows.dispatcher.batchOf(link);
         this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
         this.lineage = request.lineage().at(request.after());
         this.hadEpoch = lineage.hasEpoch();
@@ -57,6 +59,11 @@ final class Subscriber extends OutgoingSubscription {
 
     Position position() {
         return position;
+    }
+
+    /** Returns the leaders' answer about its cursor, if it is waiting for one. */
+    Optional<CompletableFuture<Void>> pendingCheck() {
+        return Optional.ofNullable(checked ? null : asking);
     }
 
     /** Starts delivery, once the request has been checked. */
@@ -124,9 +131,26 @@ final class Subscriber extends OutgoingSubscription {
         }
     }
 
+    /** Takes a flow's newest page and returns true, if that is all that {@link #pump} would do. */
+    boolean tryToTake(Flow from, Page newest) {
+        boolean keepsUp = flow == from
+                && checked
+                && answered
+                && lineage.hasEpoch()
+                && topic.earliestAt() == Stamps.NONE
+                && position.equals(newest.from())
+                && awaited() <= position.completeStamp()
+                && isReady();
+        if (keepsUp) {
+            deliver(newest);
+        }
+        return keepsUp;
+    }
+
     /** A group that may have been lost is given a start without an epoch, and its owner may take it for new. */
     @Override
     public void end(BraidException reason) {
+        flows.dispatcher.send(batch); // Its last pages come before its end.
         super.end(
                 reason.code() == ErrorCode.CURSOR_EXPIRED && !hadEpoch && flows.areGroupsInDoubt()
                         ? new BraidException(
@@ -134,7 +158,7 @@ final class Subscriber extends OutgoingSubscription {
                                 reason.getMessage()
                                         + " A new group starts so early because a restore or a recovery may have lost it."
                                         + " Seek it, and see 'braid group accept-new'.")
-                        : reason);
+                        : flows.withRemedy(reason, topic));
     }
 
     @Override
@@ -152,7 +176,16 @@ final class Subscriber extends OutgoingSubscription {
         } else if (asking == null) {
             CompletableFuture<Void> answer = flows.judge.confirm(topic.view(), position, lineage);
             asking = answer;
-            Futures.whenDone(flows.loop(), answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
+            Position asked = position;
+            Futures.whenDone(flows.loop(), answer, sound -> onAnswer(answer, null), why -> {
+                // The verdict on a cursor outlasts its flow, which may fail sooner than the answer comes, each time
+                // anew.
+                if (why.code() == ErrorCode.CURSOR_UNSAFE && isOpen() && asked.equals(position)) {
+                    end(why);
+                } else {
+                    onAnswer(answer, why);
+                }
+            });
             return false;
         }
         return checked;
@@ -181,7 +214,7 @@ final class Subscriber extends OutgoingSubscription {
         answered = true;
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
-        flows.dispatcher.onDelivered(this, page);
-        send(new Deliver(id(), page, flows.dates().shifts()), page.weight());
+        charge(page.weight());
+        flows.dispatcher.deliver(this, batch, page);
     }
 }

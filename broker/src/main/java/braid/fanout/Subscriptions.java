@@ -11,6 +11,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
+import braid.model.Page;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.IncomingSubscriptions;
@@ -48,7 +49,7 @@ public final class Subscriptions {
         this.flows = new Flows(
                 context,
                 mergers.openings(),
-                (feed, topic, after, sink) -> topic.relayed()
+                (feed, topic, after, sink) -> topic.relayed() && !topic.isSnapshot()
                         ? new Upstream(
                                 incomingSubscriptions,
                                 context.mergerShard(topic.view(), feed),
@@ -69,16 +70,21 @@ public final class Subscriptions {
         dispatcher.serve(FindRecovery.class, (link, request) -> findRecovery(request.checksum()));
         dispatcher.serve(CheckCursor.class, (link, request) -> check(request));
         dispatcher.on(Subscribe.class, this::subscribe);
-        dispatcher.on(
-                Deliver.class,
-                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> {
-                    catalog.hearOf(deliver.shifts());
-                    up.onPage(deliver.page());
-                }));
+        dispatcher.on(Deliver.class, this::relay);
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);
         catalog.onChange(this::sendReadersAwayIfSlow);
+    }
+
+    private void relay(Link link, Deliver deliver) {
+        for (int i = 0; i < deliver.size(); i++) {
+            Page page = deliver.pages().get(i);
+            incomingSubscriptions.with(link, deliver.ids()[i], Upstream.class, up -> {
+                context.catalog().hearOf(deliver.shifts());
+                up.onPage(page);
+            });
+        }
     }
 
     private CompletableFuture<Described> describe(Describe request) {
@@ -152,8 +158,9 @@ public final class Subscriptions {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");
         }
-        if (request.after().stamp() < Stamps.NONE || request.lineage().earliestAt() < Stamps.NONE) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
+        if (request.after().stamp() < Stamps.NONE || !request.lineage().allows(request.after())) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "A position cannot be negative, or before its snapshot.");
         }
         flows.judge.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }

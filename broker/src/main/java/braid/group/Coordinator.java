@@ -14,6 +14,7 @@ import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
+import braid.shard.LossJudge;
 import braid.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class Coordinator {
 
     final String name;
     final GroupRegister register;
-    final Reports reports = new Reports();
+    final Reports reports;
     final KafkaWatch kafkaWatch = new KafkaWatch();
     final KafkaLosses kafkaLosses;
     final StopRule stops;
@@ -46,6 +47,7 @@ final class Coordinator {
     PageChecks.@Nullable Findings findings;
 
     private int ticksSinceWrite;
+    private boolean hasUnweighedReports;
     private boolean refreshing;
     private boolean stopped;
 
@@ -56,11 +58,17 @@ final class Coordinator {
             TicketIssuer passes,
             GroupRoom room,
             DecodedGroups decoded,
-            FeedEnds ends) {
+            FeedEnds ends,
+            LossJudge judge) {
         this.context = context;
         this.passes = passes;
         this.shard = shard;
         this.name = name;
+        this.reports = new Reports(new ArrivalCheck(context, judge, () -> {
+            if (!stopped) {
+                react();
+            }
+        }));
         this.stops = new StopRule(context.catalog(), name);
         this.kafkaLosses = new KafkaLosses(context.catalog(), shard.id());
         this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
@@ -152,6 +160,7 @@ final class Coordinator {
         sessions.onHeard(sync.member());
         uncommitted.onHeard(sync.member());
         reports.hear(group, sync);
+        hasUnweighedReports = true;
         learnOfStreams(sync.streams(), group);
         if (sync.purpose() != Purpose.LISTEN) {
             return syncAfterWrite(
@@ -182,7 +191,7 @@ final class Coordinator {
         return register.wasRefused()
                 || sessions.isAnyOverdue()
                 || kafkaWatch.isOverdue(outline)
-                || (++ticksSinceWrite >= CHECKPOINT_TICKS && !reports.isEmpty() && isWorthACheckpoint());
+                || (++ticksSinceWrite >= CHECKPOINT_TICKS && hasUnweighedReports && isWorthACheckpoint());
     }
 
     void onCatalogChanged() {
@@ -273,6 +282,7 @@ final class Coordinator {
      * any cursor past a move, or it would expire with the old layout.
      */
     private boolean isWorthACheckpoint() {
+        hasUnweighedReports = register.isWriting();
         GroupRecord group = Edits.existing(register.stored(), name);
         Feed feed = context.catalog().feed(group.feed().id());
         return reports.areOfChangesAfter(group)

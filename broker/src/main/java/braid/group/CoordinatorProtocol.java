@@ -7,7 +7,6 @@ import braid.model.Token;
 import braid.peer.ToShard;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.ToGroup;
-import braid.shard.ShardProtocol.Stamped;
 import braid.shard.ShardProtocol.Stretch;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -32,7 +31,11 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
 
     /** Asks for the stamp up to which retention has trimmed a shard. */
     @Tag(480)
-    public record ReadTrimmed(int shard) implements ToShard<Stamped> {}
+    public record ReadTrimmed(int shard) implements ToShard<Trimmed> {}
+
+    /** The furthest trim of any table, and a digest that changes with every trim. */
+    @Tag(873)
+    public record Trimmed(long through, int digest) implements Message {}
 
     /** Asks which of some readers would get {@code CURSOR_EXPIRED} from a shard. */
     @Tag(481)

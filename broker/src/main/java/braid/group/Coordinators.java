@@ -1,19 +1,24 @@
 package braid.group;
 
-import braid.host.Loop;
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Schema;
+import braid.host.MemoryUse;
 import braid.model.Feed;
 import braid.peer.NodeContext;
+import braid.peer.Ticker;
+import braid.shard.LossJudge;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
 final class Coordinators implements Shards.Observer {
@@ -22,30 +27,39 @@ final class Coordinators implements Shards.Observer {
 
     private final NodeContext context;
     private final Shards shards;
-    private final Map<String, Coordinator> byGroup = new TreeMap<>();
+    private final Map<String, Coordinator> byGroup = new LinkedHashMap<>();
     private final TicketIssuer passes = new TicketIssuer();
     private final Set<Shard> led = new HashSet<>();
     private final PacedTasks chores;
     private final GroupRoom room;
     private final FeedEnds ends;
+    private final LossJudge judge;
     private final DecodedGroups decoded;
-    private Loop.@Nullable Timer ticker;
+    private final Ticker<Coordinator> ticker;
+    private List<Schema.Forced> recoveries = List.of();
 
     Coordinators(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
+        this.ticker = new Ticker<>(context.loop(), Sessions.TICK_MILLIS * 1000L, this::tick);
         this.chores = new PacedTasks(context.loop());
         this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
+        this.judge = new LossJudge(context.catalog(), context.leaders());
         this.room = new GroupRoom(context, shards);
-        this.decoded = new DecodedGroups(context.host().heapBytes());
+        this.decoded =
+                new DecodedGroups(context.host().memory().pool(MemoryUse.CACHES).limit() / 2);
     }
 
     void start() {
         shards.observe(room);
         shards.observe(this);
+        context.catalog().onFeedsChanged(feeds -> tellOfCatalog(each -> feeds.contains(each.register.feed())));
         context.catalog().onChange(() -> {
-            byGroup.values().forEach(each -> addChore(each, "share", Coordinator::onCatalogChanged));
-            chores.begin();
+            List<Schema.Forced> before = recoveries;
+            recoveries = context.catalog().all(Schema.RECOVERY, "");
+            if (!recoveries.equals(before)) {
+                tellOfCatalog(each -> true);
+            }
         });
     }
 
@@ -54,6 +68,7 @@ final class Coordinators implements Shards.Observer {
         for (Coordinator coordinator : List.copyOf(byGroup.values())) {
             if (coordinator.shard.id() == shard.id()) {
                 byGroup.remove(coordinator.name);
+                ticker.remove(coordinator);
                 coordinator.stop();
             }
         }
@@ -72,16 +87,22 @@ final class Coordinators implements Shards.Observer {
 
     /** Returns the coordinator of a group in a shard that this node leads, starting it if need be. */
     Coordinator of(Shard shard, String group) {
-        if (ticker == null) {
-            ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
-        }
-        return byGroup.computeIfAbsent(
-                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends));
+        Coordinator coordinator = byGroup.computeIfAbsent(
+                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends, judge));
+        ticker.add(coordinator);
+        return coordinator;
+    }
+
+    private void tellOfCatalog(Predicate<Coordinator> isConcerned) {
+        byGroup.values().stream()
+                .filter(isConcerned)
+                .forEach(each -> addChore(each, "share", Coordinator::onCatalogChanged));
+        chores.begin();
     }
 
     private void startIfNeeded(Shard shard, String group) {
         if (led.contains(shard) && !byGroup.containsKey(group) && isNeedless(of(shard, group))) {
-            byGroup.remove(group);
+            ticker.remove(requireNonNull(byGroup.remove(group)));
         }
     }
 
@@ -103,17 +124,16 @@ final class Coordinators implements Shards.Observer {
         return coordinator.isIdle() && !KafkaWatch.hasMembers(coordinator.register.outline());
     }
 
-    private void tick() {
-        byGroup.values().removeIf(Coordinators::isNeedless);
-        for (Coordinator coordinator : byGroup.values()) {
-            if (coordinator.tick()) {
-                addChore(coordinator, "write", Coordinator::writeIfChanged);
-            }
+    /** Returns whether the coordinator is still needed. */
+    private boolean tick(Coordinator coordinator) {
+        if (isNeedless(coordinator)) {
+            byGroup.remove(coordinator.name);
+            return false;
         }
-        chores.begin();
-        if (byGroup.isEmpty() && ticker != null) {
-            ticker.cancel();
-            ticker = null;
+        if (coordinator.tick()) {
+            addChore(coordinator, "write", Coordinator::writeIfChanged);
+            chores.begin();
         }
+        return true;
     }
 }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups that this node has used last. Decoded, a group takes several times the room of its register. */
 final class DecodedGroups {
-    private static final int PART_OF_HEAP = 32;
 
     private record Decoded(Register register, GroupRecord group, long weight) {}
 
@@ -16,8 +15,8 @@ final class DecodedGroups {
     private final long mostWeight;
     private long weight;
 
-    DecodedGroups(long heapBytes) {
-        this.mostWeight = heapBytes / PART_OF_HEAP;
+    DecodedGroups(long mostWeight) {
+        this.mostWeight = mostWeight;
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the values would cost too much, and a miss does no harm.

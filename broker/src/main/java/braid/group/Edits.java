@@ -10,6 +10,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Position;
 import braid.model.View;
 import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.Advance;
@@ -199,7 +200,8 @@ final class Edits {
         if (start == null) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "Group '" + name + "' is new, so it must say where it starts: earliest, latest or a time.");
+                    "Group '" + name
+                            + "' is new, so it must say where it starts: earliest, latest, snapshot or a time.");
         }
         FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
         return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
@@ -209,7 +211,7 @@ final class Edits {
         require(
                 start.stamp() >= 0
                         && start.recoveries() >= 0
-                        && start.earliestAt() >= 0
+                        && start.lineage().allows(Position.passed(start.stamp()))
                         && start.leaderEpochs().isEmpty(),
                 "A group's start is one point for all streams, and cannot be negative.");
         return start;

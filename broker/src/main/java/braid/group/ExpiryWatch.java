@@ -1,11 +1,13 @@
 package braid.group;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
 import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
+import braid.group.CoordinatorProtocol.Trimmed;
 import braid.group.CoordinatorProtocol.Unread;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -17,6 +19,8 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.SlotShards;
 import braid.model.StreamShares;
 import braid.model.View;
 import braid.peer.Leaders;
@@ -47,7 +51,7 @@ final class ExpiryWatch {
     private record Refusal(Cursor checkpoint, int recoveries, Failure failure) {}
 
     /** These checkpoints had not expired in a shard that was trimmed so far. */
-    private record Kept(long trimmedThrough, Set<Cursor> checkpoints) {}
+    private record Kept(Trimmed trimmed, Set<Cursor> checkpoints) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -85,15 +89,30 @@ final class ExpiryWatch {
         checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet())
                 .set(at.stream()));
         Map<Integer, BitSet> byShard = new TreeMap<>();
-        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
-        byShard.forEach((shard, streams) ->
-                checkIn(shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
+        ShardMap map = catalog.shardMap();
+        ShardMap unread = map.above(checkpoints.stream()
+                .mapToLong(at -> at.position().completeStamp())
+                .min()
+                .orElse(Long.MAX_VALUE));
+        keptByShard.keySet().removeIf(shard -> unread.range(shard) == null);
+        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), unread, streams, byShard));
+        byShard.forEach((shard, streams) -> {
+            long until = requireNonNull(map.range(shard)).until();
+            streams.stream()
+                    .filter(stream -> checkpoints.get(stream).position().completeStamp() >= until)
+                    .boxed()
+                    .toList()
+                    .forEach(streams::clear);
+        });
+        byShard.forEach((shard, streams) -> checkIn(
+                map, shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
 
         BitSet all = new BitSet();
         all.set(0, checkpoints.size());
-        addByShard(feed, feed.layout(), all, byShard);
+        addByShard(feed, feed.layout(), map.now(), all, byShard);
         all.stream()
-                .forEach(stream -> byShard.computeIfAbsent(feed.homes().get(stream), home -> new BitSet())
+                .forEach(stream -> byShard.computeIfAbsent(
+                                map.now().shardAt(feed.homeSlot(stream)), home -> new BitSet())
                         .set(stream));
         dependents = byShard;
     }
@@ -124,7 +143,7 @@ final class ExpiryWatch {
     }
 
     /** Each shard has its own questions, so one that is down hides no other's answer. The next round asks it again. */
-    private void checkIn(int shard, Feed feed, List<Cursor> checkpoints) {
+    private void checkIn(ShardMap map, int shard, Feed feed, List<Cursor> checkpoints) {
         if (shardsBeingAsked.get(shard)) {
             return;
         }
@@ -132,19 +151,18 @@ final class ExpiryWatch {
         CompletableFuture<Void> checked = trims.trimmedThrough(shard).thenCompose(trimmed -> {
             Kept before = keptByShard.get(shard);
             List<Cursor> below = checkpoints.stream()
-                    .filter(at -> at.position().completeStamp() < trimmed)
+                    .filter(at -> at.position().completeStamp() < trimmed.through())
                     .toList();
             List<Cursor> unchecked = below.stream()
-                    .filter(at ->
-                            before == null || before.trimmedThrough != trimmed || !before.checkpoints.contains(at))
+                    .filter(at -> before == null || !before.trimmed.equals(trimmed) || !before.checkpoints.contains(at))
                     .toList();
-            return ask(shard, feed, unchecked)
+            return ask(map, shard, feed, unchecked)
                     .thenRun(() -> keptByShard.put(shard, new Kept(trimmed, Set.copyOf(below))));
         });
         Futures.whenDone(loop, checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
     }
 
-    private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {
+    private CompletableFuture<Void> ask(ShardMap map, int shard, Feed feed, List<Cursor> checkpoints) {
         if (checkpoints.isEmpty()) {
             return completedFuture(null);
         }
@@ -152,7 +170,7 @@ final class ExpiryWatch {
                 checkpoints.size(), Math.max(1, RANGES_A_MESSAGE / feed.tables().size()));
         StreamShares shares = new StreamShares(feed);
         List<Unread> batch = checkpoints.subList(0, count).stream()
-                .map(at -> unreadAfter(at, shard, feed, shares))
+                .map(at -> unreadAfter(at, map, shard, feed, shares))
                 .toList();
         int recoveries = catalog.recoveries().size();
         return leaders.call(new FindExpired(shard, batch))
@@ -164,7 +182,7 @@ final class ExpiryWatch {
                                 refusals.put(at.stream(), new Refusal(at, recoveries, each.failure()));
                             }
                         }))
-                .thenCompose(noted -> ask(shard, feed, checkpoints.subList(count, checkpoints.size())));
+                .thenCompose(noted -> ask(map, shard, feed, checkpoints.subList(count, checkpoints.size())));
     }
 
     /** What was trimmed may belong to a partition that the stream gave away in a move that is not known here yet. */
@@ -177,14 +195,14 @@ final class ExpiryWatch {
         });
     }
 
-    private Unread unreadAfter(Cursor at, int shard, Feed feed, StreamShares shares) {
+    private Unread unreadAfter(Cursor at, ShardMap map, int shard, Feed feed, StreamShares shares) {
         Layout layout = layoutAfter(at, feed);
         HandOff next = handOffs.of(feed)
                 .next(at.stream(), Position.passed(at.position().completeStamp()));
         return new Unread(
-                Objects.requireNonNull(shares.of(at.stream(), layout).get(shard))
+                Objects.requireNonNull(shares.of(at.stream(), layout, map).get(shard))
                         .partitions(),
-                at.position(),
+                LagMeter.startIn(map, shard, at.position()),
                 at.lineage().earliestAt(),
                 new Stretch(
                         View.of(feed, at.stream()), layout.version(), next == null ? Long.MAX_VALUE : next.stamp()));
@@ -195,10 +213,13 @@ final class ExpiryWatch {
         return feed.layoutAt(checkpoint.position().completeStamp() + 1);
     }
 
-    private static void addByShard(Feed feed, Layout layout, BitSet streams, Map<Integer, BitSet> byShard) {
+    private static void addByShard(
+            Feed feed, Layout layout, SlotShards owners, BitSet streams, Map<Integer, BitSet> byShard) {
         Map<Integer, BitSet> shardsOf = new HashMap<>();
         feed.markShards(
-                layout, stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
+                layout,
+                owners,
+                stream -> streams.get(stream) ? shardsOf.computeIfAbsent(stream, key -> new BitSet()) : null);
         shardsOf.forEach((stream, shards) -> shards.stream()
                 .forEach(shard ->
                         byShard.computeIfAbsent(shard, key -> new BitSet()).set(stream)));

@@ -163,7 +163,7 @@ final class GroupRegister {
             try {
                 GroupRecord edited = queued.edit.apply(draft);
                 int before = bytes;
-                bytes = checkedSizeOf(edited);
+                bytes = Objects.equals(edited, draft) ? bytes : checkedSizeOf(edited);
                 draft = edited;
                 if (bytes > before) {
                     growing.add(queued);
@@ -190,6 +190,12 @@ final class GroupRegister {
         Bytes value = tidied == null ? null : Records.encode(GroupRecord.class, tidied);
         Weight before = GroupRoom.weightOf(register == null ? null : register.value());
         Weight after = GroupRoom.weightOf(value);
+        CompletableFuture<Void> obstacle = closed ? null : room.obstacleTo(before, after);
+        if (obstacle != null) {
+            return obstacle.thenCompose(gone -> closed
+                    ? Futures.refused(ErrorCode.NOT_LEADER, "The group's coordinator has moved.")
+                    : save(draft, tidied));
+        }
         GroupRecord present = stored();
         boolean gainsStreams = present != null
                 && tidied != null

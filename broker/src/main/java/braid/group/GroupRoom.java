@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -12,6 +14,7 @@ import braid.wire.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +24,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A seat weighs the most that it can come to, so a group that was admitted can always be granted and committed.
  */
 final class GroupRoom implements Shards.Observer {
-    private static final int PART_OF_HEAP = 12;
+
+    /** How many times its weight a group takes. */
+    private static final int COPIES = 3;
 
     /** Groups that exist get a little more, since one of Kafka clients is made empty and then grows. */
-    private static final int PART_OF_HEAP_FOR_GROWTH = 10;
+    private static final int PERCENT_FOR_GROWTH = 120;
 
     /** A group that cannot follow its feed's resize stands still, so that gets as much as a node can bear. */
-    private static final int PART_OF_HEAP_FOR_STREAMS = 3;
+    private static final int PERCENT_FOR_STREAMS = 400;
+
+    /** Within this time, followers have applied what is committed. */
+    private static final long HEARD_MICROS = 500_000;
 
     /** Enough for one more worker, or for offsets that take more digits. Never refused. */
     private static final int SLIGHT_BYTES = 1 << 10;
@@ -68,12 +76,19 @@ final class GroupRoom implements Shards.Observer {
 
     private final NodeContext context;
     private final Shards shards;
+    private final NodeMemory.Pool memory;
     private Map<Integer, Tally> byShard = Map.of();
     private Weight reserved = Weight.NONE;
+
+    /** The weight of the groups made here that other nodes may not count yet. */
+    private long unheard;
+
+    private CompletableFuture<Void> nextHeard = new CompletableFuture<>();
 
     GroupRoom(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
+        this.memory = context.host().memory().pool(MemoryUse.GROUPS);
     }
 
     /** Weighs an encoded group. Null stands for none. */
@@ -89,8 +104,15 @@ final class GroupRoom implements Shards.Observer {
     @Override
     public void onRegisters(Shard shard, List<Register> changed) {
         Tally tally = tallyOf(shard);
+        if (changed.stream().noneMatch(GroupRegister::isGroup)) {
+            return;
+        }
+        Weight before = tally == null ? Weight.NONE : tally.total;
         if (tally != null) {
             changed.stream().filter(GroupRegister::isGroup).forEach(tally::set);
+        }
+        if (tally == null || tally.total.all != before.all) {
+            memory.set(COPIES * used().all);
         }
     }
 
@@ -100,31 +122,63 @@ final class GroupRoom implements Shards.Observer {
         if (after.all == 0 || (before.all > 0 && after.all - before.all <= SLIGHT_BYTES)) {
             return null;
         }
-        long heap = context.host().heapBytes();
+
         Weight then = used().plus(after).minus(before);
-        if (before.all == 0 ? then.all <= heap / PART_OF_HEAP : mayGrowTo(then, gainsStreams, after.seated > 0)) {
+        if (before.all == 0 ? then.all <= room() : mayGrowTo(then, gainsStreams, after.seated > 0)) {
             return null;
         }
         return new BraidException(
                 ErrorCode.TOO_LARGE,
                 "The groups on node %d take all the memory that its heap of %d MiB has for them. Drop groups that are not needed, or give the nodes a larger heap."
-                        .formatted(context.self(), heap >> 20));
+                        .formatted(context.self(), context.host().memory().heapMebibytes()));
     }
 
     /** Counts a write that is under way, if it makes its group grow. Returns what to call when it has ended. */
     Runnable reserve(Weight before, Weight after) {
         Weight growth = after.all > before.all ? after.minus(before) : Weight.NONE;
         reserved = reserved.plus(growth);
-        return () -> reserved = reserved.minus(growth);
+        long made = before.all == 0 ? after.all : 0;
+        unheard += made;
+        return () -> {
+            reserved = reserved.minus(growth);
+            if (made > 0) {
+                context.loop().schedule(HEARD_MICROS, () -> onHeard(made));
+            }
+        };
+    }
+
+    /**
+     * Returns what a new group must wait for, if anything. The other leaders of this node's shards admit groups into the same
+     * room, and hear of these late. So until they have, each takes only its part of what it knows to be free, or one group.
+     */
+    @Nullable
+    CompletableFuture<Void> obstacleTo(Weight before, Weight after) {
+        if (before.all > 0 || after.all == 0 || unheard == 0) {
+            return null;
+        }
+        long others = shards.otherLeaders();
+        long free = room() - used().all - after.all;
+        return free >= 0 && others * (unheard + after.all) > free ? nextHeard : null;
+    }
+
+    private void onHeard(long weight) {
+        unheard -= weight;
+        CompletableFuture<Void> heard = nextHeard;
+        nextHeard = new CompletableFuture<>();
+        heard.complete(null);
+    }
+
+    private long room() {
+        return memory.ceiling() / COPIES;
     }
 
     /** A Kafka group shrinks when its consumers leave. It must be able to grow back, whatever resizes have taken meanwhile. */
     private boolean mayGrowTo(Weight total, boolean gainsStreams, boolean hasSeats) {
-        long heap = context.host().heapBytes();
+
         if (gainsStreams) {
-            return total.all <= heap / PART_OF_HEAP_FOR_STREAMS;
+            return total.all <= room() * PERCENT_FOR_STREAMS / 100;
         }
-        return (hasSeats ? total.all : total.all - total.seated) <= heap / PART_OF_HEAP_FOR_GROWTH;
+        return (hasSeats ? total.all : total.all - total.seated) <= room() * PERCENT_FOR_GROWTH / 100;
     }
 
     private Weight used() {

@@ -2,6 +2,7 @@ package braid.group;
 
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
+import braid.host.MemoryUse;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.Request;
@@ -50,7 +51,8 @@ public final class GroupRouter {
     private GroupRouter(NodeContext context, Function<Link, @Nullable Token> tokens) {
         this.tokens = tokens;
         this.context = context;
-        this.measurings = new StatusBudget(context.loop(), context.host().heapBytes());
+        this.measurings = new StatusBudget(
+                context.loop(), context.host().memory().pool(MemoryUse.CACHES).limit());
     }
 
     /** Starts; {@code tokens} gives the caller of each request, as {@link Forward} has it. */

@@ -3,9 +3,11 @@ package braid.group;
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.OffsetBases;
+import braid.catalog.RecoveredRanges;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
@@ -55,10 +57,13 @@ final class KafkaLosses {
                 : group;
     }
 
-    /** Members that have held their partitions since before the safe point need not: their fetches show what they have read. */
+    /**
+     * Members that have held their partitions since before the safe point need not: their fetches show what they have read.
+     * A group that an earlier release stored does not say since when.
+     */
     boolean mustJoinAgain(KafkaGroup group) {
-        return !group.members().isEmpty()
-                && untold(group).stream().anyMatch(loss -> loss.stamp() < group.forgottenBefore());
+        long forgottenBefore = group.forgottenBefore() == Stamps.NONE ? Long.MAX_VALUE : group.forgottenBefore();
+        return !group.members().isEmpty() && untold(group).stream().anyMatch(loss -> loss.stamp() < forgottenBefore);
     }
 
     /** Returns {@link KafkaGroup#knownLoss} for a group's next revision. */
@@ -85,8 +90,7 @@ final class KafkaLosses {
                 && group.begun().stream()
                         .map(catalog::feed)
                         .filter(Objects::nonNull)
-                        .anyMatch(feed -> IntStream.range(
-                                        0, feed.layouts().get(0).streams())
+                        .anyMatch(feed -> IntStream.range(0, feed.topicLayout().streams())
                                 .anyMatch(stream ->
                                         shardsOf(feed, stream).stream().anyMatch(loss::concerns)));
     }
@@ -106,7 +110,7 @@ final class KafkaLosses {
         Feed feed = catalog.feed(partition.feed());
         if (feed == null
                 || partition.stream() < 0
-                || partition.stream() >= feed.layouts().get(0).streams()) {
+                || partition.stream() >= feed.topicLayout().streams()) {
             return true;
         }
         Set<Integer> shards = shardsOf(feed, partition.stream());
@@ -114,7 +118,7 @@ final class KafkaLosses {
                 || offset >= OffsetBases.of(catalog, feed, shards).last();
     }
 
-    private static Set<Integer> shardsOf(Feed feed, int stream) {
-        return feed.partitionsOf(stream, feed.layouts().get(0)).keySet();
+    private Set<Integer> shardsOf(Feed feed, int stream) {
+        return RecoveredRanges.ofKafkaPartition(catalog, feed, stream);
     }
 }

@@ -1,6 +1,11 @@
 package braid.group;
 
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.DeletedRecords;
+import braid.catalog.Keeping;
 import braid.catalog.OffsetBases;
+import braid.host.MemoryUse;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -10,6 +15,7 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.Stamps;
 import braid.model.StreamShares;
 import braid.model.View;
@@ -119,7 +125,10 @@ final class LagMeter {
                 .thenCompose(feed -> {
                     Cursor cursor = stream.cursor();
                     Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
-                    return cursor != null ? lagAfterCursor(place, cursor, feed) : lagAfterOffset(place, feed);
+                    return context.leaders()
+                            .acrossMoves(map -> cursor != null
+                                    ? lagAfterCursor(place, cursor, feed, map)
+                                    : lagAfterOffset(place, feed, map));
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -127,7 +136,7 @@ final class LagMeter {
                 .thenApply(stream::with);
     }
 
-    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed) {
+    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed, ShardMap map) {
         if (cursor.feedIdentity() != feed.identity()) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
@@ -143,16 +152,19 @@ final class LagMeter {
             long end = i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW;
             Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
             if (from.completeStamp() < end) {
-                Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
-                sharesOf(feed)
-                        .of(cursor.stream(), layout)
-                        .forEach((shard, share) -> ahead.add(new CountMatching(
+                sharesOf(feed).of(cursor.stream(), layout, map).forEach((shard, share) -> {
+                    Position start = startIn(map, shard, from);
+                    long last = Math.min(end, requireNonNull(map.range(shard)).until());
+                    if (start.completeStamp() < last) {
+                        ahead.add(new CountMatching(
                                 shard,
                                 share.partitions(),
                                 share.prefixes(),
-                                from,
+                                start,
                                 cursor.lineage().earliestAt(),
-                                stretch)));
+                                new Stretch(View.of(feed, cursor.stream()), layout.version(), last)));
+                    }
+                });
             }
         }
         return lag(
@@ -164,6 +176,14 @@ final class LagMeter {
                         .toList()));
     }
 
+    /** Returns where a shard takes over for a reader at a position. What lies before that is its predecessors' to answer for. */
+    static Position startIn(ShardMap map, int shard, Position reader) {
+        long since = requireNonNull(map.range(shard)).since();
+        return reader.completeStamp() >= since || since == Stamps.NONE || map.standsIn(shard, since)
+                ? reader
+                : Position.passed(since);
+    }
+
     private static CountMatching endingBy(long stamp, CountMatching part) {
         Stretch whole = part.stretch();
         Stretch cut = new Stretch(whole.view(), whole.layout(), Math.min(stamp, whole.end()));
@@ -172,7 +192,9 @@ final class LagMeter {
     }
 
     Set<Integer> shardsOf(Feed feed, int stream) {
-        return sharesOf(feed).of(stream, feed.layout()).keySet();
+        return sharesOf(feed)
+                .of(stream, feed.layout(), context.catalog().shardMap())
+                .keySet();
     }
 
     /** A group's streams come one after another, so the last feed's are enough to keep. */
@@ -184,25 +206,30 @@ final class LagMeter {
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
-    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed) {
+    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed, ShardMap map) {
         if (place.offset < 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
-        Map<Integer, PartitionSet> partitions =
-                feed.partitionsOf(place.stream, feed.layouts().get(0));
-        OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
+        OffsetBases bases = OffsetBases.of(context.catalog(), feed, place.stream);
         CompletableFuture<Long> position = bases.last() == 0
                 ? CompletableFuture.completedFuture(place.offset)
                 : context.peers()
                         .call(context.self(), new FindOffset(feed.id(), place.stream, Goal.RECENT, 0))
                         .thenApply(end -> Numbering.of(end).positionOf(place.offset));
-        return position.thenCompose(processed -> lagAfter(processed, place, partitions));
+        if (place.offset < DeletedRecords.of(context.catalog(), feed.id()).offsetIn(place.stream)) {
+            return Futures.refused(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "DeleteRecords has removed the record at offset %d.".formatted(place.offset));
+        }
+        return position.thenCompose(processed -> lagAfter(processed, place, feed, map));
     }
 
-    private CompletableFuture<Lag> lagAfter(long processed, Place place, Map<Integer, PartitionSet> partitions) {
+    private CompletableFuture<Lag> lagAfter(long processed, Place place, Feed feed, ShardMap map) {
+        Layout first = feed.topicLayout();
         LongFunction<CompletableFuture<Long>> unprocessed = through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
-            partitions.forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));
+            feed.partitionsOf(place.stream, first, map.at(through))
+                    .forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));
             return sum(parts).thenApply(changes -> changes - processed);
         };
         return unprocessed.apply(NOW).thenCompose(changes -> {
@@ -213,9 +240,22 @@ final class LagMeter {
             return changes == 0
                     ? CompletableFuture.completedFuture(Lag.NONE)
                     : oldestAfter(place, Stamps.NONE, unprocessed)
-                            .thenCompose(oldest -> requireKept(oldest, partitions, unprocessed)
+                            .thenCompose(oldest -> requireKept(
+                                            oldest, feed.partitionsOf(place.stream, first, map), unprocessed)
+                                    .exceptionallyCompose(error -> unlessCompacted(error, processed, place, feed))
                                     .thenApply(kept -> lagSince(oldest, changes)));
         });
+    }
+
+    /** In a compacted topic, a consumer goes on where the history is gone. */
+    private CompletableFuture<Long> unlessCompacted(Throwable error, long processed, Place place, Feed feed) {
+        return Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED) && Keeping.isCompacted(context.catalog(), feed)
+                ? context.peers()
+                        .call(context.self(), new FindOffset(feed.id(), place.stream, Goal.TRIMMED, 0))
+                        .thenCompose(start -> start.changes() > processed
+                                ? CompletableFuture.failedFuture(error)
+                                : CompletableFuture.completedFuture(0L))
+                : CompletableFuture.failedFuture(error);
     }
 
     /**
@@ -265,7 +305,8 @@ final class LagMeter {
         CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally()
                 ? lastClearStamp(clear, clear + PRECISION, now(), unprocessed)
                 : known;
-        if (oldestAfter.size() < context.host().heapBytes() / LostCheckpoints.HEAP_BYTES_AN_ANSWER) {
+        if (oldestAfter.size()
+                < context.host().memory().pool(MemoryUse.CACHES).limit() / LostCheckpoints.POOL_BYTES_AN_ANSWER) {
             oldestAfter.put(place, oldest);
         }
         return oldest;
@@ -296,7 +337,12 @@ final class LagMeter {
 
     private CompletableFuture<Long> countBetween(
             int shard, PartitionSet set, Position from, long through, long earliestAt) {
-        CompletableFuture<Long> before = from.changesIn(set, (part, stamp) -> count(shard, part, stamp, earliestAt));
+        // Within a snapshot, the reader has had nothing of the partitions that it has not reached.
+        CompletableFuture<Long> before = from.changesIn(
+                set,
+                (part, stamp) -> stamp < -earliestAt
+                        ? CompletableFuture.completedFuture(0L)
+                        : count(shard, part, stamp, earliestAt));
         return before.thenCompose(
                 done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
     }

@@ -28,10 +28,11 @@ final class PacedTasks {
         waiting.put(new Key(group, purpose), new Chore(Math.max(LEAST_BYTES, bytes), task));
     }
 
-    /** Does the first now, unless earlier ones are still being done. */
+    /** Does the first at the end of this turn, unless earlier ones are still being done. */
     void begin() {
-        if (!underWay) {
-            doSome();
+        if (!underWay && !waiting.isEmpty()) {
+            underWay = true;
+            loop.execute(this::doSome);
         }
     }
 

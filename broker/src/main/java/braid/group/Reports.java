@@ -25,13 +25,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A giver has arrived once its progress to the hand-off cannot be taken back. A checkpoint cannot, once durable. A
  * cursor in the workers' database can, if that is restored, and the only sign is that a stream is opened again. So
  * every grant voids all reports of own cursors: one counts only if its worker had heard of the group's last grant.
+ * Nor does one count whose history the cluster has lost.
  */
 final class Reports {
     private record Heard(long member, long revision, Report report) {}
 
+    private final ArrivalCheck arrivals;
     private final Map<Integer, Heard> byStream = new TreeMap<>();
     private List<Seat> searchedSeats = List.of();
     private long lastEpoch;
+
+    Reports(ArrivalCheck arrivals) {
+        this.arrivals = arrivals;
+    }
 
     /** Takes a worker's reports on the streams that it holds. */
     void hear(GroupRecord group, Sync sync) {
@@ -41,10 +47,6 @@ final class Reports {
                 byStream.merge(report.stream(), heard, (old, fresh) -> isStale(fresh, old) ? old : fresh);
             }
         }
-    }
-
-    boolean isEmpty() {
-        return byStream.isEmpty();
     }
 
     static boolean isHeld(GroupRecord group, long member, Report report) {
@@ -140,7 +142,8 @@ final class Reports {
         return byStream.values().stream()
                 .anyMatch(heard -> heard.report.stream() < stored.seats().size()
                         && isHeld(stored, heard.member, heard.report)
-                        && stored.seats().get(heard.report.stream()).position().stamp() <= heard.report.busyThrough());
+                        && stored.seats().get(heard.report.stream()).position().completeStamp()
+                                < heard.report.busyThrough());
     }
 
     /** Returns whether a stream has come to a later layout than its checkpoint is in. */
@@ -171,7 +174,8 @@ final class Reports {
                 && heard.revision > lastGrant
                 && heard.report.epoch() == seat.epoch()
                 && heard.report.done() != null
-                && !heard.report.done().position().isBefore(arrival);
+                && !heard.report.done().position().isBefore(arrival)
+                && arrivals.hasSurvived(heard.report.done());
     }
 
     private static long layoutAfter(Seat seat, Feed feed) {

@@ -1,9 +1,9 @@
 package braid.group;
 
 import braid.group.CoordinatorProtocol.ReadTrimmed;
+import braid.group.CoordinatorProtocol.Trimmed;
 import braid.host.Loop;
 import braid.peer.Leaders;
-import braid.shard.ShardProtocol.Stamped;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,7 @@ final class ShardTrims {
     private static final long REUSE_MICROS = 400_000;
     private static final long SILENT_AFTER_MICROS = 500_000;
 
-    private record Question(long askedAt, CompletableFuture<Long> answer, boolean followsAFailure) {}
+    private record Question(long askedAt, CompletableFuture<Trimmed> answer, boolean followsAFailure) {}
 
     private final Loop loop;
     private final Leaders leaders;
@@ -28,12 +28,12 @@ final class ShardTrims {
     }
 
     /** Returns a recent stamp above which the shard had kept every change. */
-    CompletableFuture<Long> trimmedThrough(int shard) {
+    CompletableFuture<Trimmed> trimmedThrough(int shard) {
         Question last = byShard.get(shard);
         if (last == null || (last.answer.isDone() && loop.nowMicros() - last.askedAt >= REUSE_MICROS)) {
             last = new Question(
                     loop.nowMicros(),
-                    leaders.call(new ReadTrimmed(shard)).thenApply(Stamped::stamp),
+                    leaders.call(new ReadTrimmed(shard)),
                     last != null && last.answer.isCompletedExceptionally());
             byShard.put(shard, last);
         }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  */
 final class StatusBudget {
     /** A stream takes a few KiB while it is measured. The collector keeps up only if that is a small part of the heap. */
-    private static final int HEAP_BYTES_A_STREAM = 16 << 10;
+    private static final int POOL_BYTES_A_STREAM = 1 << 10;
 
     private static final int MOST_STREAMS = 32_768;
     private static final int MOST_WAITING = 4_096;
@@ -30,9 +30,9 @@ final class StatusBudget {
     private long streams;
     private boolean admitting;
 
-    StatusBudget(Loop loop, long heapBytes) {
+    StatusBudget(Loop loop, long poolBytes) {
         this.loop = loop;
-        this.mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, heapBytes / HEAP_BYTES_A_STREAM));
+        this.mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, poolBytes / POOL_BYTES_A_STREAM));
     }
 
     /** Asks for a status once there is room, and has it measured. */

@@ -2,6 +2,7 @@ package braid.group;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.catalog.RecoveredRanges;
 import braid.group.UncommittedWork.Abandoned;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -93,7 +94,7 @@ final class StopRule {
         Abandoned abandoned = work.abandoned();
         List<Recovery> sinceAbandoned = abandoned == null ? List.of() : lossesAfter(abandoned.lastRecovery());
         BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), stream -> shards);
+        feed.markShards(feed.layout(), RecoveredRanges.shardsEver(catalog), stream -> shards);
         for (Recovery loss : uncleared) {
             long kept = shards.stream()
                     .filter(loss::concerns)

@@ -1,12 +1,13 @@
 package braid.merge;
 
+import braid.host.NodeMemory;
+
 /**
- * The memory against which a node's mergers give their shards full credit. One that finds no room starts with little
- * credit, and gets the rest when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
+ * The memory against which a node's mergers give their shards credit. One that finds no room has next to none, and gets
+ * more when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
  */
 final class CreditBudget {
-    private final long limit;
-    private long claimedByAll;
+    private final NodeMemory.Pool memory;
 
     /** What one merger may come to hold. */
     final class Claim {
@@ -14,9 +15,12 @@ final class CreditBudget {
         private long claimed;
         private long receivedLately;
 
-        /** Returns whether there was any room. The last claim may overdraw, or a very wide merger would never fit. */
-        boolean tryFor(long bytes) {
-            if (claimedByAll >= limit) {
+        /**
+         * Returns whether there was any room. A quarter is kept for modest claims. The last claim may overdraw, or a very wide
+         * merger would never fit.
+         */
+        boolean tryFor(long bytes, boolean modest) {
+            if (memory.used() >= (modest ? memory.limit() : memory.limit() / 4 * 3)) {
                 return false;
             }
             granted = bytes;
@@ -26,10 +30,6 @@ final class CreditBudget {
 
         long bytes() {
             return claimed;
-        }
-
-        boolean isGranted() {
-            return granted > 0;
         }
 
         void onReceived(int bytes) {
@@ -50,17 +50,15 @@ final class CreditBudget {
 
         private void set(long bytes) {
             long next = Math.min(granted, bytes);
-            claimedByAll += next - claimed;
+            if (next != claimed) {
+                memory.add(next - claimed);
+            }
             claimed = next;
         }
     }
 
-    CreditBudget(long limit) {
-        this.limit = limit;
-    }
-
-    long claimed() {
-        return claimedByAll;
+    CreditBudget(NodeMemory.Pool memory) {
+        this.memory = memory;
     }
 
     Claim newClaim() {

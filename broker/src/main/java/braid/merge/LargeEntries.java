@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.host.NodeMemory;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Set;
 final class LargeEntries {
     private record Held(long stamp, int bytes, boolean ahead) {}
 
-    private final long limit;
+    private final NodeMemory.Pool memory;
     private final Set<Account> waiting = new LinkedHashSet<>();
     private long aheadBytes;
     private long neededBytes;
@@ -43,7 +44,7 @@ final class LargeEntries {
             for (ShardSubscription subscription : subscriptions) {
                 int bytes = subscription.through() < last ? subscription.heldBack() : 0;
                 boolean ahead = subscription.through() > merged;
-                if (bytes > 0 && (!ahead || aheadBytes + bytes <= limit / 2)) {
+                if (bytes > 0 && (!ahead || aheadBytes + bytes <= memory.limit() / 2)) {
                     Held entry = new Held(subscription.through() + 1, bytes, ahead);
                     held.add(entry);
                     count(entry, bytes);
@@ -72,7 +73,7 @@ final class LargeEntries {
         private boolean hasTurn(long stamp, long bytes) {
             return neededBytes == 0
                     || held.stream().anyMatch(entry -> entry.stamp == stamp && !entry.ahead)
-                    || (neededBytes + bytes <= limit / 2
+                    || (neededBytes + bytes <= memory.limit() / 2
                             && (waiting.isEmpty() || waiting.iterator().next() == this));
         }
 
@@ -83,8 +84,8 @@ final class LargeEntries {
         }
     }
 
-    LargeEntries(long limit) {
-        this.limit = limit;
+    LargeEntries(NodeMemory.Pool memory) {
+        this.memory = memory;
     }
 
     /** Returns an empty account. {@code wake} must see to it that the merger fetches again soon. */
@@ -93,6 +94,7 @@ final class LargeEntries {
     }
 
     private void count(Held entry, int bytes) {
+        memory.add(bytes);
         if (entry.ahead) {
             aheadBytes += bytes;
         } else {

@@ -10,11 +10,15 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Lineage;
+import braid.model.Owners;
 import braid.model.Page;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Fencing;
@@ -34,16 +38,29 @@ import org.jspecify.annotations.Nullable;
  * the others to close only when it holds a change that has to wait for them.
  *
  * <p>It works on one stretch of the stream at a time, from one hand-off to the next, in which the partitions stay the
- * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
+ * same. The home shard's fence keeps it from running past a hand-off that it has not heard of. A stretch also ends where one of its
+ * shards does, which readers do not notice. An ended shard lets no merger pass that stamp.
  */
 public final class Merger implements PageSource {
-    private static final int SUBSCRIPTION_BYTES_IN_ALL = 1 << 20;
-    private static final int MIN_SUBSCRIPTION_BYTES = 64 << 10;
+    /** How much credit the shards have, by how much the node's {@link CreditBudget} could spare. */
+    private enum Grant {
+        /** Part of what any subscription takes. Most entries then wait their turn as {@link LargeEntries}. */
+        BARE(2 << 10, 1),
+        LEAN(64 << 10, 1 << 10),
+        FULL(1 << 20, 64 << 10);
 
-    /** The same two while the node has no room to {@link CreditBudget read ahead}. */
-    private static final int LEAN_BYTES_IN_ALL = 64 << 10;
+        private final int inAll;
+        private final int leastForAShard;
 
-    private static final int MIN_LEAN_BYTES = 1 << 10;
+        Grant(int inAll, int leastForAShard) {
+            this.inAll = inAll;
+            this.leastForAShard = leastForAShard;
+        }
+
+        int window(int shards) {
+            return Math.max(leastForAShard, inAll / shards);
+        }
+    }
 
     /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
     private static final int LARGE_PAGE_DIVISOR = 8;
@@ -61,6 +78,7 @@ public final class Merger implements PageSource {
     private final Mergers mergers;
     private final NodeContext context;
     private final View view;
+    private final boolean hasPinnedTables;
     private final Sink sink;
     private final List<ShardSubscription> subscriptions = new ArrayList<>(1);
     /** Pieces in stream order that are complete up to {@link #merged}, and not yet in a page. */
@@ -69,8 +87,18 @@ public final class Merger implements PageSource {
     private final LargeEntries.Account largeEntries;
     private final CreditBudget.Claim readAhead;
 
+    private Grant grant = Grant.BARE;
     private Feed feed;
     private @Nullable HandOff handOff;
+
+    /** The shards of the subscriptions, as the map had them when those were opened. */
+    private List<ShardRange> ranges = List.of();
+
+    private ShardMap shardMap = ShardMap.NONE;
+
+    /** The first stamp at which one of those shards ends. */
+    private long shardsEnd = ShardRange.OPEN;
+
     private long lastHandOff;
 
     /** Whether a worker has the next page. A new stretch drops that page, and starts from {@link #position}. */
@@ -83,7 +111,8 @@ public final class Merger implements PageSource {
     private long merged;
     private long awaited = Stamps.NONE;
     private long credit = WINDOW_BYTES;
-    private long lastPageAt = Long.MIN_VALUE / 2;
+    private long advancedAt = Long.MIN_VALUE / 2;
+    private boolean answered;
     private boolean scheduled;
     private boolean resting;
     private boolean hasDateNotes;
@@ -94,6 +123,7 @@ public final class Merger implements PageSource {
         this.context = mergers.context;
         this.feed = feed;
         this.view = view;
+        this.hasPinnedTables = feed.tables().stream().anyMatch(Table::pinned);
         this.position = after;
         this.lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
         this.sink = sink;
@@ -136,15 +166,36 @@ public final class Merger implements PageSource {
         dropSubscriptions();
     }
 
+    int feedId() {
+        return view.feed();
+    }
+
     /** Returns the weight of what has come from shards and is not yet in a page. */
     long heldBytes() {
         return ready.stream().mapToLong(News::weightOf).sum()
                 + subscriptions.stream().mapToLong(ShardSubscription::held).sum();
     }
 
-    /** Returns how much more it holds than it could with lean windows. */
+    /** Returns how much it holds of what it has claimed. */
     long surplusBytes() {
-        return Math.max(0, Math.min(readAhead.bytes(), heldBytes()) - LEAN_BYTES_IN_ALL);
+        return Math.min(readAhead.bytes(), heldBytes());
+    }
+
+    /** Starts anew if one of its shards has ended, or is gone. */
+    void onShardsMoved() {
+        shardMap = context.catalog().shardMap();
+        if (closed || ranges.stream().allMatch(range -> range.equals(shardMap.range(range.shard())))) {
+            return;
+        }
+        boolean hasPassedAnEnd = ranges.stream()
+                .map(range -> shardMap.range(range.shard()))
+                .anyMatch(now -> now != null && now.until() < position.stamp());
+        if (hasPassedAnEnd && lineage.hasEpoch()) {
+            // A recovery had lost that end. Whether a reader has missed anything depends on its cursor.
+            fail(new BraidException(ErrorCode.UNAVAILABLE, "A move of partitions that was lost is back on record."));
+        } else {
+            startStretch();
+        }
     }
 
     /** Takes up the outcome of a proposal, and returns whether there was one. */
@@ -182,21 +233,27 @@ public final class Merger implements PageSource {
     void onNews(News news) {
         hasDateNotes |= news.dates() != null;
         boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
-        if (busy && !readAhead.isGranted() && claimFullWindows(subscriptions.size())) {
-            subscriptions.forEach(subscription -> subscription.widenTo(fullWindow(subscriptions.size())));
+        if (busy && grant != Grant.FULL && claim(grant == Grant.BARE ? Grant.LEAN : Grant.FULL, subscriptions.size())) {
+            subscriptions.forEach(subscription -> subscription.widenTo(grant.window(subscriptions.size())));
         }
         int weight = news.weight();
         readAhead.onReceived(weight);
         mergers.onReceived(weight);
+        mergers.heartbeats.add(this);
         advanceSoon();
     }
 
-    void onHeartbeat() {
+    /** Returns whether it needs another, even if no news comes. */
+    boolean onHeartbeat() {
         if (subscriptions.stream().allMatch(ShardSubscription::hasAnswered)) {
             readAhead.shrinkTo(heldBytes());
         }
         // Progress that was not worth a page when it came must not wait for news that may never come.
-        advanceSoon();
+        boolean hasUntoldProgress = merged > position.completeStamp() && credit > 0;
+        if (hasUntoldProgress) {
+            advanceSoon();
+        }
+        return hasUntoldProgress || readAhead.bytes() > 0;
     }
 
     /** Advances at the end of this turn of the loop, so that what arrives together makes one page. */
@@ -237,15 +294,24 @@ public final class Merger implements PageSource {
     }
 
     private void openSubscriptions() {
-        SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
+        shardMap = context.catalog().shardMap();
+        Owners owners = shardMap.at(position.completeStamp() + 1);
+        SortedMap<Integer, PartitionSet> partitions = view.partitionsIn(feed, view.layoutAt(feed, end()), owners);
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
+        ranges = partitions.keySet().stream()
+                .map(shard -> requireNonNull(shardMap.range(shard)))
+                .toList();
+        shardsEnd = ranges.stream().mapToLong(ShardRange::until).reduce(ShardRange.OPEN, Math::min);
         long earliestAt = lineage.at(position).earliestAt();
         int shards = partitions.size();
-        int window = claimFullWindows(shards) ? fullWindow(shards) : leanWindow(shards);
+        if (!claim(Grant.FULL, shards) && !claim(Grant.LEAN, shards)) {
+            grant = Grant.BARE;
+        }
+        int window = grant.window(shards);
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
-            Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed)
+            Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed, owners)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
                     : null;
             ShardSubscription subscription = new ShardSubscription(
@@ -269,16 +335,10 @@ public final class Merger implements PageSource {
     }
 
     /** A window can fill again while its last contents are {@link #ready}, so it counts twice. */
-    private boolean claimFullWindows(int shards) {
-        return readAhead.tryFor(2L * shards * fullWindow(shards));
-    }
-
-    private static int fullWindow(int shards) {
-        return Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / shards);
-    }
-
-    private static int leanWindow(int shards) {
-        return Math.max(MIN_LEAN_BYTES, LEAN_BYTES_IN_ALL / shards);
+    private boolean claim(Grant wanted, int shards) {
+        boolean granted = readAhead.tryFor(2L * shards * wanted.window(shards), wanted == Grant.LEAN);
+        grant = granted ? wanted : grant;
+        return granted;
     }
 
     private void advance() {
@@ -291,6 +351,10 @@ public final class Merger implements PageSource {
                 }
                 return;
             }
+            if (position.completeStamp() >= shardsEnd) {
+                startStretch();
+                return;
+            }
             if (subscriptions.isEmpty() && isBeforeHorizon()) {
                 emit(Page.of(position, Position.endOf(end()), lineage.withEpoch(Lineage.UNKNOWN_EPOCH), List.of()));
                 continue;
@@ -298,7 +362,9 @@ public final class Merger implements PageSource {
             if (ready.isEmpty() && !merge()) {
                 return;
             }
-            int startEpoch = lineage.hasEpoch() || mayBeAtHandOff() ? Lineage.UNKNOWN_EPOCH : epochAt(position.stamp());
+            int startEpoch = lineage.hasEpoch() || mayBeAtHandOff() || isAtEndOfShard()
+                    ? Lineage.UNKNOWN_EPOCH
+                    : epochAt(position.stamp());
             if (startEpoch != Lineage.UNKNOWN_EPOCH) {
                 emit(Page.at(
                         position, lineage.withEpoch(startEpoch))); // Cursors at the start are checked against this.
@@ -306,6 +372,7 @@ public final class Merger implements PageSource {
             }
             if (ready.isEmpty() && !isProgressWanted()) {
                 largeEntries.releaseThrough(merged);
+                mergers.heartbeats.add(this);
                 return;
             }
             packNextPage();
@@ -321,7 +388,7 @@ public final class Merger implements PageSource {
             return false;
         }
         long through = end();
-        long needed = handOff == null ? Stamps.NONE : through;
+        long needed = through == Long.MAX_VALUE ? Stamps.NONE : through;
         for (ShardSubscription subscription : subscriptions) {
             if (!subscription.hasAnswered()) {
                 return false;
@@ -336,7 +403,7 @@ public final class Merger implements PageSource {
         askToClose(needed);
         largeEntries.fetch(subscriptions, through, end());
         pieces.sort(Piece.STREAM_ORDER);
-        ready.addAll(pieces);
+        ready.addAll(hasPinnedTables && subscriptions.size() > 1 ? Piece.disentangle(pieces) : pieces);
         merged = through;
         return true;
     }
@@ -358,17 +425,17 @@ public final class Merger implements PageSource {
         }
     }
 
-    /** Returns whether a page with no change in it is worth sending. The very first always is. */
+    /** Returns whether a page with no change in it is worth sending. The very first is, and the first that advances. */
     private boolean isProgressWanted() {
         long complete = position.completeStamp();
-        if (lastPageAt == Long.MIN_VALUE / 2) {
+        if (!answered) {
             return true;
         }
         return merged > complete
                 && (awaited > complete
                         || merged == end()
                         || merged > endOfEpochAt(complete + 1)
-                        || context.loop().nowMicros() - lastPageAt >= HEARTBEAT_MICROS);
+                        || context.loop().nowMicros() - advancedAt >= HEARTBEAT_MICROS);
     }
 
     private void packNextPage() {
@@ -433,14 +500,17 @@ public final class Merger implements PageSource {
         if (credit <= 0) {
             largeEntries.leaveQueue(); // It could not use its turn.
         }
-        lastPageAt = context.loop().nowMicros();
+        answered = true;
+        if (page.from().isBefore(page.to())) {
+            advancedAt = context.loop().nowMicros();
+        }
         mergers.onPage(page);
         sink.onPage(page);
     }
 
     /** Returns the last stamp of this stretch. */
     private long end() {
-        return handOff == null ? Long.MAX_VALUE : handOff.stamp();
+        return handOff == null ? shardsEnd : Math.min(shardsEnd, handOff.stamp());
     }
 
     /** The stream had no change up to its next hand-off then, and which shards it had is forgotten. */
@@ -454,7 +524,12 @@ public final class Merger implements PageSource {
 
     private int epochAt(long stamp) {
         int[] epochs = new int[subscriptions.size()];
-        Arrays.setAll(epochs, i -> (int) subscriptions.get(i).epochs().at(stamp).value());
+        Arrays.setAll(
+                epochs,
+                i -> stamp <= ranges.get(i).since()
+                                && shardMap.standsIn(ranges.get(i).shard(), stamp)
+                        ? Lineage.UNKNOWN_EPOCH
+                        : (int) subscriptions.get(i).epochs().at(stamp).value());
         return Lineage.withHandOff(Lineage.sum(epochs), lastHandOff);
     }
 
@@ -470,6 +545,11 @@ public final class Merger implements PageSource {
                         || stamp == feed.horizonOf(view.stream()));
     }
 
+    /** The epoch there is that of the ended shard. */
+    private boolean isAtEndOfShard() {
+        return position.stamp() == position.completeStamp() && shardMap.hasEndAt(position.stamp());
+    }
+
     private long endOfEpochAt(long stamp) {
         long end = Long.MAX_VALUE;
         for (ShardSubscription subscription : subscriptions) {
@@ -481,6 +561,8 @@ public final class Merger implements PageSource {
     private void dropSubscriptions() {
         subscriptions.forEach(ShardSubscription::close);
         subscriptions.clear();
+        ranges = List.of();
+        shardsEnd = ShardRange.OPEN;
         ready.clear();
         largeEntries.clear();
         readAhead.clear();

@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
@@ -64,7 +65,15 @@ final class ShardSubscription extends IncomingSubscription {
 
     /** Returns where the changes that have come are not dated as a catalog would have it. */
     List<ChangeDates.OfShard> exceptionsTo(Catalog catalog) {
-        return dates == null ? List.of() : dates.exceptionsTo(catalog, interest.shard());
+        ShardRange range = catalog.shardMap().range(interest.shard());
+        if (dates == null || range == null) {
+            return List.of();
+        }
+        // A reader knows only each partition's founding shard.
+        return dates.exceptionsTo(catalog, interest.shard()).stream()
+                .flatMap(own -> range.foundingShards()
+                        .mapToObj(shard -> new ChangeDates.OfShard(shard, own.through(), own.shifts())))
+                .toList();
     }
 
     /** Returns the stamp of the last piece that waits here or in the shard, or {@link Stamps#NONE}. */

@@ -1,17 +1,23 @@
 package braid.peer;
 
-import braid.link.LinkProtocol.Load;
-
 /**
- * The one rule for how long busy senders batch. A round costs about the same however few changes are in it, so the tick
- * is the cost of a round divided by the cores that rounds may take. Those shrink with what the busiest node has to spare.
+ * The one rule for how long busy senders batch. A round costs a node about the same however few changes are in it. Each node may spend on
+ * rounds a share of what its other work leaves, of its loop and of its cores, and so needs a tick of some length. The longest counts.
  *
- * <p>A round's parts are counted rather than timed, so the rule works in the simulation and one slow moment does not move
- * it. The prices are from journal/batch-interval.md.
+ * <p>A round's CPU time cannot be told from that of its changes or of the compiler. So its parts are also counted and priced, and the
+ * lesser figure is its cost. The prices are from journal/measured-tick.md.
  */
 final class BatchInterval {
-    private static final long SHORTEST_MICROS = 2_000;
     private static final long LONGEST_MICROS = 20_000;
+
+    /** A cluster starts with this, since its code is not compiled yet. */
+    static final long FIRST_MICROS = 8_000;
+
+    /** A stamp counts milliseconds. */
+    private static final long SHORTEST_MICROS = 1_000;
+
+    /** With less, several leaders would seldom propose within one tick, and mergers would have to ask them to close. */
+    private static final long SHORTEST_FOR_SHARDS_MICROS = 2_000;
 
     /** One write to a socket, and waking its reader. */
     static final long MESSAGE_MICROS = 25;
@@ -19,44 +25,98 @@ final class BatchInterval {
     /** Passing on, checking, remembering and answering one writer's batch for one shard. */
     private static final long BATCH_MICROS = 6;
 
-    /** A shard's entry on three replicas, and its pages. Every shard counts, so that a sudden load finds a safe tick. */
-    private static final long ENTRY_MICROS = 500;
+    /** A sync of the journal, and the turns of the loop around it. */
+    private static final long SYNC_MICROS = 300;
 
-    private static final double CORES_FOR_A_CLUSTER = 2.75;
-    private static final double CORES_FOR_A_NODE = 0.03;
+    /** One replica's entry, and its pages. */
+    private static final long ENTRY_MICROS = 50;
 
-    /** A node that is busier than this is busy with its changes, and a still longer tick would only add to their wait. */
-    private static final int MOST_BUSY_PERCENT = 75;
+    /** A round's work comes all at once. With a larger share it would wait for the last round's. */
+    private static final double SHARE_FOR_ROUNDS = 0.5;
+
+    /**
+     * How much wait all of a node's spare cores are worth. A tenth of them is spent on more rounds only if that shortens the tick by a
+     * tenth of this.
+     */
+    private static final double WORTH_OF_ALL_CORES_MICROS = 22_000;
+    /** A node with less left is busy with its changes, and a still longer tick would only add to their wait. */
+    private static final double LEAST_LEFT = 0.25;
+
+    /** So many measurements are averaged, so that a burst of compiling or collecting does not count as load. */
+    private static final int SMOOTHING = 4;
+
+    /** The replicas of one machine must bear a sudden load together, until it has been measured. Each adds this to the least tick. */
+    private static final long RESERVE_MICROS_A_REPLICA = 40;
+
+    /** Code that is not compiled yet needs so many times that reserve. */
+    private static final int COLD_FACTOR = 6;
 
     private static final long STEP_MICROS = 500;
 
     private BatchInterval() {}
 
-    /** Returns the tick that suits a load. It passes the longest only if entries alone would take twice the cores. */
-    static long suiting(Load load, int shards, int nodes) {
-        double cores = CORES_FOR_A_CLUSTER + nodes * CORES_FOR_A_NODE;
-        double spare = 1 - Math.min(MOST_BUSY_PERCENT, load.busyPercent()) / 100.0;
-        long entries = shards * ENTRY_MICROS;
-        long round = entries + load.messages() * MESSAGE_MICROS + load.batches() * BATCH_MICROS;
-        double longest = Math.max(LONGEST_MICROS, Math.min(2 * LONGEST_MICROS, entries / (2 * cores)));
-        return inSteps(Math.max(SHORTEST_MICROS, Math.min(longest, round / (cores * spare))));
+    /** Returns the most that a round of these parts is taken to cost a node, in microseconds. */
+    static double price(double messages, double batches, double replicas) {
+        return SYNC_MICROS + replicas * ENTRY_MICROS + messages * MESSAGE_MICROS + batches * BATCH_MICROS;
     }
 
     /**
-     * Returns the tick for the next second. Senders are out of step for a moment after a change, and its effect is
-     * measured only seconds later. So a small difference is ignored, and the tick shortens a part of the way at a time.
+     * Returns the tick at which rounds take their share of a node's loop, or of its cores.
+     *
+     * @param used how many cores were in use at the present tick; 0 if that is not known
+     * @param capacity how many could be
      */
-    static long next(long present, long suiting) {
-        if (suiting > present + present / 8 + STEP_MICROS || suiting >= Math.max(present, LONGEST_MICROS)) {
+    static double needed(double price, long tick, double used, double capacity) {
+        return timeOfARound(price, tick, used, capacity) / SHARE_FOR_ROUNDS;
+    }
+
+    /** Returns the tick below which more rounds would cost a node's cores more than they save in wait. The arguments are those of {@link #needed}. */
+    static double worthwhile(double price, long tick, double used, double capacity) {
+        return used > 0 ? Math.sqrt(timeOfARound(price, tick, used, capacity) * WORTH_OF_ALL_CORES_MICROS) : 0;
+    }
+
+    /** Returns how long a round would take with all that other work leaves. */
+    private static double timeOfARound(double price, long tick, double used, double capacity) {
+        double cost = used > 0 ? Math.min(price, used * tick) : price;
+        double left = capacity - Math.max(0, used - cost / tick);
+        return cost / Math.max(left, LEAST_LEFT * capacity);
+    }
+
+    /** Returns the least tick for a machine with so many replicas, however light the load. */
+    static double reserve(double replicas, boolean cold) {
+        return replicas * RESERVE_MICROS_A_REPLICA * (cold ? COLD_FACTOR : 1);
+    }
+
+    /** Returns the average of what a node needs, given the last, or 0 if it was idle. A large change counts at once. */
+    static double smoothed(double average, double needed, long tick) {
+        double latest = Math.min(LONGEST_MICROS, needed);
+        if (average == 0 || isFarTooShort(tick, latest)) {
+            return latest;
+        }
+        return Math.min(average + (latest - average) / SMOOTHING, SMOOTHING * latest);
+    }
+
+    static boolean isFarTooShort(long tick, double needed) {
+        return needed > 3 * tick / 2 + SHORTEST_MICROS;
+    }
+
+    /**
+     * Returns the next tick. Senders are out of step for a moment after a change, and its effect is measured only later. So a small
+     * difference is ignored, and the tick shortens half of the way at a time.
+     */
+    static long next(long present, long needed, int shards) {
+        long shortest = shards > 1 ? SHORTEST_FOR_SHARDS_MICROS : SHORTEST_MICROS;
+        long suiting = inSteps(Math.max(shortest, Math.min(LONGEST_MICROS, needed)));
+        if (suiting > present + present / 8 + STEP_MICROS || suiting == LONGEST_MICROS || present < shortest) {
             return suiting;
         }
         if (suiting < present - present / 8) {
-            return present - Math.max(STEP_MICROS, inSteps((present - suiting) / 4.0));
+            return present - Math.max(STEP_MICROS, inSteps((present - suiting) / 2));
         }
         return present;
     }
 
-    private static long inSteps(double micros) {
-        return Math.round(micros / STEP_MICROS) * STEP_MICROS;
+    private static long inSteps(long micros) {
+        return (micros + STEP_MICROS / 2) / STEP_MICROS * STEP_MICROS;
     }
 }

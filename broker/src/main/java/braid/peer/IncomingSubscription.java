@@ -21,7 +21,7 @@ public abstract class IncomingSubscription {
     private static final long GIVE_UP_MICROS = 300_000;
 
     private final IncomingSubscriptions incomingSubscriptions;
-    private final int shard;
+    private int shard;
     private int window;
     private Loop.@Nullable Timer retry;
     private Loop.@Nullable Timer giveUp;
@@ -48,6 +48,11 @@ public abstract class IncomingSubscription {
 
     /** The incoming subscription has closed itself, for a final refusal or for want of a replica. */
     protected abstract void onFailed(BraidException reason);
+
+    /** Returns the shard to ask from now on, in place of the one that was asked so far. */
+    protected int shardAfterMoves(NodeContext context, int present) {
+        return present;
+    }
 
     /** Follows each subscription, for whatever the earlier replica had been told. */
     protected void onAttached() {}
@@ -104,6 +109,10 @@ public abstract class IncomingSubscription {
         }
     }
 
+    protected final NodeContext context() {
+        return incomingSubscriptions.context;
+    }
+
     protected final int id() {
         return id;
     }
@@ -138,18 +147,26 @@ public abstract class IncomingSubscription {
                 || (replicas.size() > 1
                         && replicas.stream()
                                 .noneMatch(other -> other != context.self()
-                                        && context.peers().isReachable(other)));
+                                        && context.peers().isReachable(other)
+                                        && !context.peers().isLostOrLagging(other)));
     }
 
-    /** Goes back to the first choice, which nodes that have become slow or well again may have changed. */
-    final void chooseAgain() {
+    /** Goes back to the first choice, which a move, or nodes that have become slow or well again, may have changed. */
+    protected final void chooseAgain() {
         NodeContext context = incomingSubscriptions.context;
+        shard = shardAfterMoves(context, shard);
         List<Integer> replicas = context.catalog().replicasOf(shard);
         if (!replicas.isEmpty() && replicas.get(firstChoice(context, replicas) % replicas.size()) != node) {
             send(new Unsubscribe(id));
             detach();
             node = Leaders.UNKNOWN;
             attach();
+        }
+    }
+
+    final void onShardsMoved() {
+        if (shardAfterMoves(incomingSubscriptions.context, shard) != shard) {
+            chooseAgain();
         }
     }
 
@@ -177,6 +194,9 @@ public abstract class IncomingSubscription {
 
     private @Nullable Link nextReplica() {
         NodeContext context = incomingSubscriptions.context;
+        int moved = shardAfterMoves(context, shard);
+        node = moved == shard ? node : Leaders.UNKNOWN;
+        shard = moved;
         List<Integer> replicas = context.catalog().replicasOf(shard);
         int first = node == Leaders.UNKNOWN ? firstChoice(context, replicas) : replicas.indexOf(node) + 1;
         for (int i = 0; i < replicas.size(); i++) {

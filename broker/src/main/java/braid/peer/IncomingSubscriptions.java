@@ -10,6 +10,7 @@ import braid.protocol.ReadProtocol.Ended;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Leads what other nodes send, and the loss of those nodes, to this node's {@link IncomingSubscription}s. */
@@ -18,6 +19,7 @@ public final class IncomingSubscriptions {
 
     final NodeContext context;
     private final Map<Integer, IncomingSubscription> byId = new LinkedHashMap<>();
+    private final Map<Integer, Integer> countByNode = new TreeMap<>();
     private int lastId;
     private List<Schema.Slow> slow = List.of();
 
@@ -33,10 +35,11 @@ public final class IncomingSubscriptions {
                                 incoming -> incoming.refused(ended.failure().toException())));
         context.peers().onLost(this::onLost);
         context.catalog().onChange(this::onCatalogChanged);
+        context.catalog().onShardsMoved(() -> List.copyOf(byId.values()).forEach(IncomingSubscription::onShardsMoved));
         context.loop()
                 .every(
                         KEEP_LINKS_MICROS,
-                        () -> byId.values().forEach(incoming -> context.peers().to(incoming.node())));
+                        () -> List.copyOf(countByNode.keySet()).forEach(context.peers()::to));
     }
 
     /** Acts on the incoming subscription that a message is for, unless it has moved on. */
@@ -49,11 +52,15 @@ public final class IncomingSubscriptions {
 
     int register(IncomingSubscription incoming) {
         byId.put(++lastId, incoming);
+        countByNode.merge(incoming.node(), 1, Integer::sum);
         return lastId;
     }
 
     void unregister(int id) {
-        byId.remove(id);
+        IncomingSubscription incoming = byId.remove(id);
+        if (incoming != null) {
+            countByNode.computeIfPresent(incoming.node(), (node, count) -> count == 1 ? null : count - 1);
+        }
     }
 
     private void onCatalogChanged() {
@@ -65,6 +72,9 @@ public final class IncomingSubscriptions {
     }
 
     private void onLost(int node) {
+        if (!countByNode.containsKey(node)) {
+            return; // Each failed attempt to reach it says so again.
+        }
         for (int id : List.copyOf(byId.keySet())) {
             IncomingSubscription incoming = byId.get(id);
             if (incoming != null && incoming.node() == node) {

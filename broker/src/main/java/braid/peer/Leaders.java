@@ -6,8 +6,11 @@ import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
 import braid.model.Words;
+import braid.peer.PeerProtocol.CheckLost;
 import braid.peer.PeerProtocol.Guess;
+import braid.peer.PeerProtocol.Lost;
 import braid.peer.PeerProtocol.PassRequest;
 import braid.peer.PeerProtocol.WhoLeads;
 import braid.wire.Message;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Guesses which node leads each shard. A wrong guess is refused, and the next replica is tried, so finding a leader
@@ -55,6 +59,10 @@ public final class Leaders {
     /** Lets other nodes make their detours through this one. */
     public void serve(Dispatcher dispatcher) {
         dispatcher.serve(WhoLeads.class, (link, who) -> CompletableFuture.completedFuture(new Guess(of(who.shard()))));
+        dispatcher.serve(
+                CheckLost.class,
+                (link, check) ->
+                        CompletableFuture.completedFuture(new Lost(peers.lost().contains(check.node()))));
         dispatcher.serve(PassRequest.class, (link, pass) -> {
             PeerProtocol.requireNode(link);
             return callDirectly(pass.open()).thenApply(Message.class::cast);
@@ -71,6 +79,7 @@ public final class Leaders {
                 guesses.put(shard, node);
                 return node;
             }
+            replicas.forEach(peers::to); // If this is the node that is cut off, it must not wait for each in turn.
         }
         return UNKNOWN;
     }
@@ -142,6 +151,31 @@ public final class Leaders {
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
+    }
+
+    /**
+     * Asks shards by this node's map. Whenever one says {@code MOVED}, it waits for a newer map and asks anew, for a few seconds.
+     */
+    public <T> CompletableFuture<T> acrossMoves(Function<ShardMap, CompletableFuture<T>> question) {
+        return acrossMoves(question, loop.nowMicros() + CALL_MICROS);
+    }
+
+    private <T> CompletableFuture<T> acrossMoves(Function<ShardMap, CompletableFuture<T>> question, long deadline) {
+        ShardMap map = catalog.shardMap();
+        return question.apply(map)
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.MOVED)
+                        ? Futures.retrying(loop, deadline - loop.nowMicros(), () -> requireOtherThan(map))
+                                .thenCompose(newer -> acrossMoves(question, deadline))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<ShardMap> requireOtherThan(ShardMap outdated) {
+        return catalog.shardMap().equals(outdated)
+                ? CompletableFuture.failedFuture(new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Some partitions are on their way to another shard. See 'braid cluster status'.",
+                        5))
+                : CompletableFuture.completedFuture(catalog.shardMap());
     }
 
     /** Sends a request to the most likely leader. */

@@ -43,16 +43,32 @@ public record NodeContext(
      */
     public int mergerShard(View view, Feed feed) {
         if (!isWide(view.stream())) {
-            return view.homeIn(feed);
+            return view.homeIn(feed, catalog.shardMap().now());
         }
-        List<Integer> shards =
-                List.copyOf(feed.partitionsOf(view.stream(), feed.layout()).keySet());
+        List<Integer> shards = List.copyOf(feed.partitionsOf(
+                        view.stream(), feed.layout(), catalog.shardMap().now())
+                .keySet());
         return shards.get(Math.floorMod(feed.identity(), shards.size()));
     }
 
     /** Returns which of those replicas merges, with 0 for the leader. A wide merger is too much for a node that leads. */
     public int mergerPlace(int stream) {
         return isWide(stream) ? 1 : 0;
+    }
+
+    /**
+     * Returns whether each relay merges a stream from its own replicas, so that its pages cross no link between nodes. With several
+     * replica sets that would spare few pages the hop, and make every third replica sync in every round. With several leaders, it
+     * would add work to loops that every change waits for.
+     */
+    public boolean isMergedByRelays(int stream, List<Integer> homeReplicas) {
+        return catalog.nodes() < 2 * homeReplicas.size() && !isWide(stream) && leadsAllShards(homeReplicas.get(0));
+    }
+
+    private boolean leadsAllShards(int node) {
+        return catalog.shardIds().stream()
+                .filter(catalog.shardMap()::isOpen)
+                .allMatch(shard -> catalog.replicasOf(shard).indexOf(node) == 0);
     }
 
     /** Returns how long busy senders batch. */
@@ -62,6 +78,6 @@ public record NodeContext(
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */
     private boolean isWide(int stream) {
-        return stream == View.WHOLE_FEED && catalog.shards() > MOST_SHARDS_IF_NARROW;
+        return stream == View.WHOLE_FEED && catalog.shardMap().now().shards().size() > MOST_SHARDS_IF_NARROW;
     }
 }

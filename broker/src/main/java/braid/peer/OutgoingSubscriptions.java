@@ -1,5 +1,6 @@
 package braid.peer;
 
+import braid.host.NodeMemory;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -14,7 +15,6 @@ import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Unsubscribe;
 import braid.protocol.Use.Resource;
 import braid.protocol.Use.Tenant;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,11 +26,8 @@ import java.util.function.Consumer;
 public final class OutgoingSubscriptions {
     private static final int MAX_FOR_A_LINK = 16_384;
 
-    /**
-     * A subscription of its own view takes over 4 KiB with its flows and its merger, for good. The collector keeps up only
-     * while such things take a small part of the heap.
-     */
-    private static final int HEAP_BYTES_FOR_ONE = 32 << 10;
+    /** What a subscription of its own view takes with its flows and its merger, while nothing is on its way. */
+    private static final int BYTES_FOR_ONE = 4 << 10;
 
     /** A link's outgoing subscriptions, and those of them that have found it full, in the order of their turns. */
     private record OfLink(
@@ -38,13 +35,15 @@ public final class OutgoingSubscriptions {
             Map<Integer, OutgoingSubscription> outgoingSubscriptions,
             Set<OutgoingSubscription> blocked) {}
 
-    private final Map<Link, OfLink> byLink = new HashMap<>();
+    private final Map<Link, OfLink> byLink = new LinkedHashMap<>();
     private final Tenants tenants;
     private final FairShare ofClients;
+    private final NodeMemory.Pool memory;
 
-    public OutgoingSubscriptions(Dispatcher dispatcher, Tenants tenants, long heapBytes) {
+    public OutgoingSubscriptions(Dispatcher dispatcher, Tenants tenants, NodeMemory.Pool memory) {
+        this.memory = memory;
         this.tenants = tenants;
-        this.ofClients = new FairShare(heapBytes / HEAP_BYTES_FOR_ONE);
+        this.ofClients = new FairShare(memory.ceiling() / BYTES_FOR_ONE);
         tenants.watch(Resource.SUBSCRIPTIONS, ofClients::holdings);
         dispatcher.on(
                 Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
@@ -76,12 +75,24 @@ public final class OutgoingSubscriptions {
             return;
         }
         outgoingSubscriptions.put(outgoing.id(), outgoing);
+        int taken = toClient ? BYTES_FOR_ONE : 0;
+        memory.add(taken);
         outgoing.opened(
                 () -> ofLink.blocked.add(outgoing), bytes -> count(ofLink.token, outgoing.group(), bytes), () -> {
                     ofLink.blocked.remove(outgoing);
                     outgoingSubscriptions.remove(outgoing.id());
                     giveBack.run();
+                    memory.add(-taken);
                 });
+    }
+
+    /** Returns the links of the clients that have subscriptions. */
+    public List<Link> readers() {
+        return byLink.entrySet().stream()
+                .filter(each -> each.getKey().node() == LinkProtocol.CLIENT
+                        && !each.getValue().outgoingSubscriptions.isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void count(String token, String group, long bytes) {

@@ -15,7 +15,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers}. Tags 340 to 349, and 363 to 365. */
+/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers}. Tags 340 to 349, 363 to 365, 961 and 962. */
 public final class PeerProtocol implements Vocabulary.Protocol {
     @Tag(340)
     public record WhoLeads(int shard) implements Request<Guess> {}
@@ -23,6 +23,13 @@ public final class PeerProtocol implements Vocabulary.Protocol {
     /** The node to which the one that was asked would send, or {@link Leaders#UNKNOWN}. */
     @Tag(341)
     public record Guess(int leader) implements Message {}
+
+    /** Asks whether the receiver has lost touch with a node. */
+    @Tag(961)
+    public record CheckLost(int node) implements Request<Lost> {}
+
+    @Tag(962)
+    public record Lost(boolean isLost) implements Message {}
 
     /** An encoded request for the receiver to send to its shard's leader. The answer is the leader's. */
     @Tag(342)

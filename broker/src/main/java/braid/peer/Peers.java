@@ -29,6 +29,7 @@ public final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long WARNINGS_APART_MICROS = 60_000_000;
     private static final long REDIAL_MICROS = 100_000;
+    private static final long SLOW_GREETING_MICROS = 40_000;
     private static final long UNUSED_MICROS = 20_000_000;
 
     private final Loop loop;
@@ -74,6 +75,23 @@ public final class Peers {
             dial(node, peer);
         }
         return peer.link;
+    }
+
+    /** Returns the link to a node if there is one, and neither dials nor keeps it. */
+    public @Nullable Link existingLinkTo(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? null : peer.link;
+    }
+
+    /** Returns whether a node that is in use fails to answer promptly. */
+    public boolean isLostOrLagging(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && (peer.isLost() || (peer.link != null && peer.link.isLagging()));
+    }
+
+    /** Returns the nodes that are alive, but have been given up for now because messages to them queue. */
+    public List<Integer> jammed() {
+        return nodesWhere(peer -> peer.link != null && peer.link.isJammed());
     }
 
     /** Returns false from the moment a link to the node fails or is doubted until it answers again. Asking keeps the attempts going. */
@@ -178,6 +196,31 @@ public final class Peers {
             }
         });
         link.onDoubted(reason -> lose(node, peer, link));
+        if (!peer.failed && node != self) {
+            loop.schedule(SLOW_GREETING_MICROS, () -> askNeighbours(node, link));
+        }
+    }
+
+    /** Work that flees from a lost node comes to others that must find that loss out again. Its neighbours know it already. */
+    private void askNeighbours(int node, Link link) {
+        if (!link.isOpen() || link.remote() != null) {
+            return;
+        }
+        catalog.shardIds().stream()
+                .map(catalog::replicasOf)
+                .filter(replicas -> replicas.contains(node))
+                .limit(1)
+                .flatMap(List::stream)
+                .filter(neighbour -> neighbour != node && neighbour != self)
+                .forEach(neighbour -> Futures.whenDone(
+                        loop,
+                        call(neighbour, new PeerProtocol.CheckLost(node)),
+                        answer -> {
+                            if (answer.isLost()) {
+                                link.doubtGreeting();
+                            }
+                        },
+                        refusal -> {}));
     }
 
     private void lose(int node, Peer peer, Link link) {

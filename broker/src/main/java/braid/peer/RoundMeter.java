@@ -3,6 +3,7 @@ package braid.peer;
 import braid.catalog.Catalog;
 import braid.host.Host;
 import braid.host.Host.CpuTime;
+import braid.host.Host.MachineLoad;
 import braid.link.LinkProtocol.Load;
 import braid.link.LinkProtocol.Time;
 import braid.link.Links;
@@ -11,23 +12,20 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures what a round costs this node, and adds what the nodes that follow its {@link TickClock} report. The sums go up with
+ * Measures what tick this node needs, and adds what the nodes that follow its {@link TickClock} report. The result goes up with
  * each reading of the beat, and the node at the top applies the rules of {@link BatchInterval} and {@link ProxyCount}.
  */
 public final class RoundMeter {
     /** Short, so that a sudden load is met soon. */
     private static final long PERIOD_MICROS = 250_000;
 
-    private static final long REPORTS_LAST_MICROS = 3_000_000;
+    /** How often the machine's load is read, and the number of proxies decided. */
+    private static final long SLOW_PERIOD_MICROS = 900_000;
 
-    /** So many periods are averaged, so that a burst of compiling or collecting does not count as load. */
-    private static final int SMOOTHING = 12;
+    private static final long REPORTS_LAST_MICROS = 1_500_000;
 
-    /** A loop that is this busy for a whole period is behind, and that counts at once. */
-    private static final double FULL_LOOP = 0.85;
-
-    /** A new process runs code that is not yet compiled. It counts as this busy, and ever less once it has work. */
-    private static final double COLD_PERCENT = 150;
+    /** A process counts as cold for its first periods of work. */
+    private static final int COLD_PERIODS = 12;
 
     private record Report(Load load, long heardAt) {}
 
@@ -36,14 +34,22 @@ public final class RoundMeter {
     private final Links links;
     private final TickClock beat;
     private final long fixedTickMicros;
+    private final long firstTickMicros;
     private final Map<Integer, Report> reports = new HashMap<>();
+    private final ProxyCount proxyCount;
     private long measuredAt;
+    private long machineDueAt;
+    private long proxiesDueAt;
     private CpuTime used;
-    private double busy;
-    private double coldPercent;
+
+    /** How many cores this node could use. */
+    private double cores;
+
+    private long nodesOfMachine = 1;
+    private int coldPeriodsLeft;
+    private double neededMicros;
     private long batches;
     private long proxyMicros;
-    private final ProxyCount proxyCount;
     private Load own = Load.NONE;
 
     /** Makes a meter. With a {@code fixedTickMicros} above 0, that is the node's tick whatever the load. */
@@ -56,7 +62,10 @@ public final class RoundMeter {
         this.fixedTickMicros = fixedTickMicros;
         this.measuredAt = host.loop().nowMicros();
         this.used = host.cpuTime();
-        this.coldPercent = used.loopMicros() > 0 ? COLD_PERCENT : 0; // A simulated host has nothing to compile.
+        this.cores = host.cores();
+        // A simulated host has nothing to compile.
+        this.firstTickMicros = used.loopMicros() > 0 ? BatchInterval.FIRST_MICROS : BatchInterval.FIRST_MICROS / 4;
+        this.coldPeriodsLeft = used.loopMicros() > 0 ? COLD_PERIODS : 0;
         host.loop().every(PERIOD_MICROS, this::measure);
     }
 
@@ -65,7 +74,7 @@ public final class RoundMeter {
         if (fixedTickMicros > 0) {
             return fixedTickMicros;
         }
-        return beat.tickMicros() > 0 ? beat.tickMicros() : suiting(Load.NONE);
+        return beat.tickMicros() > 0 ? beat.tickMicros() : firstTickMicros;
     }
 
     /** Returns how many proxies each level of the routing tree uses. */
@@ -86,7 +95,9 @@ public final class RoundMeter {
 
     public void onReport(int node, Load load) {
         reports.put(node, new Report(load, host.loop().nowMicros()));
-        hurryIfOverrun();
+        if (fixedTickMicros == 0 && BatchInterval.isFarTooShort(tickMicros(), load.neededTickMicros())) {
+            beat.hurry();
+        }
     }
 
     /** Returns the load of this node and of all that report to it. */
@@ -96,25 +107,19 @@ public final class RoundMeter {
         return reports.values().stream().map(Report::load).reduce(own, Load::plus);
     }
 
-    /** Returns what the whole cluster should take up, if this node is at the top. */
+    /** Returns what the whole cluster should take up, if this node is at the top. Without rounds the tick stays, for when they resume. */
     public Time decide() {
         Load load = load();
-        return new Time(
-                host.loop().wallMicros(),
-                fixedTickMicros > 0 ? fixedTickMicros : BatchInterval.next(tickMicros(), suiting(load)),
-                proxyCount.next(proxies(), load.proxyMicros(), catalog.nodes()));
-    }
-
-    /** News goes up at once if even this part of the load needs a much longer tick. */
-    private void hurryIfOverrun() {
-        if (fixedTickMicros == 0 && suiting(load()) > tickMicros() * 3 / 2) {
-            beat.hurry();
+        long tick = tickMicros();
+        if (fixedTickMicros == 0 && load.neededTickMicros() > 0) {
+            tick = BatchInterval.next(tick, load.neededTickMicros(), openShards());
         }
-    }
-
-    private long suiting(Load load) {
-        return BatchInterval.suiting(
-                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.shards(), catalog.nodes());
+        int proxies = proxies();
+        if (host.loop().nowMicros() >= proxiesDueAt) {
+            proxiesDueAt = host.loop().nowMicros() + SLOW_PERIOD_MICROS;
+            proxies = proxyCount.next(proxies, load.proxyMicros(), catalog.nodes());
+        }
+        return new Time(host.loop().wallMicros(), tick, proxies);
     }
 
     private void measure() {
@@ -122,27 +127,65 @@ public final class RoundMeter {
         CpuTime before = used;
         measuredAt += period;
         used = host.cpuTime();
-        double loopBusy = (double) (used.loopMicros() - before.loopMicros()) / period;
-        busy += (Math.max(loopBusy, (double) (used.perCoreMicros() - before.perCoreMicros()) / period) - busy)
-                / SMOOTHING;
-        if (loopBusy >= FULL_LOOP) {
-            busy = Math.max(busy, loopBusy);
+        long tick = tickMicros();
+        long rounds = Math.max(1, period / tick);
+        int messages = links.takeMessagesInARound(rounds);
+        if (messages == 0) {
+            neededMicros = 0;
+        } else {
+            double loopUsed = (double) (used.loopMicros() - before.loopMicros()) / period;
+            double coresUsed = (double) (used.perCoreMicros() - before.perCoreMicros()) * host.cores() / period;
+            if (measuredAt >= machineDueAt) {
+                machineDueAt = measuredAt + SLOW_PERIOD_MICROS;
+                nodesOfMachine = countNodesOfMachine();
+                cores = coresWithinReach(coresUsed);
+            }
+            double replicas = 3.0 * openShards() / Math.max(3, catalog.nodes());
+            double price = BatchInterval.price(messages, (double) batches / rounds, replicas);
+            double allUsed = Math.max(loopUsed, coresUsed);
+            double needed = Math.max(
+                    BatchInterval.needed(price, tick, loopUsed, 1),
+                    Math.max(
+                            BatchInterval.needed(price, tick, allUsed, cores),
+                            BatchInterval.worthwhile(price, tick, allUsed, cores)));
+            double reserve = BatchInterval.reserve(replicas * nodesOfMachine, coldPeriodsLeft > 0);
+            coldPeriodsLeft = Math.max(0, coldPeriodsLeft - 1);
+            neededMicros = BatchInterval.smoothed(neededMicros, Math.max(needed, reserve), tick);
         }
-        long rounds = Math.max(1, period / tickMicros());
-        own = new Load(
-                links.takeMessagesInARound(rounds),
-                (int) (batches / rounds),
-                (int) (100 * busy),
-                proxyMicros * 1_000_000 / period);
+        own = new Load((int) neededMicros, proxyMicros * 1_000_000 / period);
         batches = 0;
         proxyMicros = 0;
-        Load all = load();
-        if (all.proxyMicros() > 0 || all.messages() > 0) {
-            coldPercent -= coldPercent / SMOOTHING;
-        }
-        if (own.messages() > 0) {
+        if (messages > 0) {
+            beat.hurry();
+        } else if (own.proxyMicros() > 0) {
             beat.keepUp();
-            hurryIfOverrun();
         }
+    }
+
+    /** Returns what the node uses, and its part of the machine's idle cores. */
+    private double coresWithinReach(double coresUsed) {
+        MachineLoad machine = host.machineLoad();
+        if (machine == null) {
+            return host.cores();
+        }
+        return Math.min(host.cores(), coresUsed + machine.spareCores() / nodesOfMachine);
+    }
+
+    /** Returns how many nodes have this one's host name. */
+    private long countNodesOfMachine() {
+        String address = catalog.addressOf(links.self());
+        if (address == null) {
+            return 1;
+        }
+        String name = address.substring(0, address.lastIndexOf(':') + 1);
+        return Math.max(
+                1,
+                catalog.members().stream()
+                        .filter(member -> member.card().address().startsWith(name))
+                        .count());
+    }
+
+    private int openShards() {
+        return catalog.shardMap().now().shards().size();
     }
 }

@@ -1,5 +1,6 @@
 package braid.proxy;
 
+import braid.host.MemoryUse;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -19,12 +20,16 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Batches that wait to go on to their next stop, in one message for each node. */
 final class ForwardQueue {
-    private static final int MESSAGE_BYTES = 2 << 20;
+    private static final int MESSAGE_BYTES = 256 << 10;
+    private static final int OVERDRAFT_BYTES = 2 << 20;
     private static final int SMALL_BATCH_BYTES = 32 << 10;
     private static final int RETRY_MILLIS = 50;
+    private static final int WAITING_PART = 8;
+    private static final long HOLD_MICROS = 2_000;
 
     private final NodeContext context;
     private final IntUnaryOperator firstOfRun;
@@ -41,6 +46,9 @@ final class ForwardQueue {
 
     /** By node, the bytes of small batches that have come since its link became full. */
     private final Int2IntCounterMap overdrawn = new Int2IntCounterMap(0);
+
+    private long heldBytes;
+    private boolean flushDue;
 
     /**
      * Makes a way on.
@@ -86,7 +94,15 @@ final class ForwardQueue {
             byNode.computeIfAbsent(node, key -> new ArrayList<>()).addAll(batches);
         });
         waiting.clear();
+        heldBytes = 0;
         byNode.forEach(this::send);
+        if (heldBytes > 0 && !flushDue) {
+            flushDue = true;
+            context.loop().schedule(HOLD_MICROS, () -> {
+                flushDue = false;
+                flush();
+            });
+        }
     }
 
     /** Returns the shards whose batches went to a node, and forgets that they did. */
@@ -104,23 +120,37 @@ final class ForwardQueue {
         if (link.isWritable()) {
             overdrawn.remove(node);
         }
+        // All of a turn's batches go or none, since a node that is short of CPU has few turns.
         Batch.inMessages(
-                link.isWritable() ? batches : keepSmall(node, batches),
-                MESSAGE_BYTES,
+                link.isWritable() ? batches : keepSmall(node, link, batches),
+                node == context.self() ? Integer.MAX_VALUE : MESSAGE_BYTES,
                 part -> link.send(envelope.apply(part)));
     }
 
-    /** A full link still takes some small batches, so that one writer's large ones do not keep out everybody's. */
-    private List<Batch> keepSmall(int node, List<Batch> batches) {
+    /**
+     * A full link still takes some small batches, so that one writer's large ones do not keep out everybody's. The others wait
+     * here through a burst, such as follows every pause, and are refused once the link lags.
+     */
+    private List<Batch> keepSmall(int node, Link link, List<Batch> batches) {
         // Writers that are refused together must not come back together.
         int retryMillis = context.loop().random().nextInt(RETRY_MILLIS, 5 * RETRY_MILLIS);
         BraidException slow =
                 new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.", retryMillis);
         List<Batch> kept = new ArrayList<>();
+        LongHashSet heldSessions = new LongHashSet();
+        long room = link.isLagging()
+                ? 0
+                : context.host().memory().pool(MemoryUse.QUEUED_WRITES).limit() / WAITING_PART;
         for (Batch batch : batches) {
             int bytes = batch.changes().length();
-            if (bytes <= SMALL_BATCH_BYTES && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES) {
+            if (bytes <= SMALL_BATCH_BYTES
+                    && !heldSessions.contains(batch.session())
+                    && overdrawn.getAndAdd(node, bytes) < OVERDRAFT_BYTES) {
                 kept.add(batch);
+            } else if (heldBytes + bytes <= room) {
+                heldBytes += bytes;
+                heldSessions.add(batch.session());
+                add(batch);
             } else {
                 refusals.accept(Ack.refusing(batch, slow));
             }

@@ -1,8 +1,11 @@
 package braid.proxy;
 
 import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import braid.catalog.ShardNews;
 import braid.link.Dispatcher;
+import braid.link.Futures;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -19,6 +22,7 @@ import braid.peer.PeerProtocol;
 import braid.peer.PeerProtocol.PassBatches;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.CheckSaved;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.Pass;
@@ -26,9 +30,12 @@ import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
+import braid.shard.InheritedSessions;
+import braid.shard.LossJudge;
 import braid.shard.ShardProtocol.ReadSessionStart;
 import braid.shard.Shards;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +57,8 @@ public final class Proxy {
     private final NodeContext context;
     private final Router router;
     private final Shards shards;
+    private final ShardNews news;
+    private final LossJudge losses;
     private final Gather forwarding;
     private final Pacer timetable;
     private final Senders senders;
@@ -70,6 +79,8 @@ public final class Proxy {
         this.context = context;
         this.router = router;
         this.shards = shards;
+        this.news = new ShardNews(context.loop(), context.catalog());
+        this.losses = new LossJudge(context.catalog(), context.leaders());
         this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
@@ -83,8 +94,13 @@ public final class Proxy {
     public void start() {
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(
-                GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(router.routesFor(request)));
+                GetRoutes.class,
+                (link, request) -> request.ended() == GetRoutes.NO_SHARD
+                        ? CompletableFuture.completedFuture(router.routesFor(request))
+                        : news.after(request.ended()).thenApply(map -> router.routesFor(request)));
+        dispatcher.serve(CheckSaved.class, (link, check) -> losses.checkSaved(check, news));
         dispatcher.serve(OpenSession.class, this::open);
+        InheritedSessions.serve(shards);
         dispatcher.serve(ReadBeat.class, this::tellBeat);
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
@@ -120,8 +136,25 @@ public final class Proxy {
         return CompletableFuture.completedFuture(context.rounds().time());
     }
 
+    /** Of a shard that is gone, only the list of recoveries can tell. */
+    private static BraidException gone(int shard, ErrorCode code) {
+        return new BraidException(
+                code,
+                "Shard %d no longer exists, so nobody can tell which writes it saved. Its history has passed retention, or a restore or a forced recovery has given it up."
+                        .formatted(shard));
+    }
+
     private CompletableFuture<SessionOpened> open(Link sender, OpenSession open) {
         int shard = open.shard();
+        if (!news.exists(shard)) {
+            return news.isGone(shard)
+                    .thenCompose(gone -> news.exists(shard)
+                            ? open(sender, open)
+                            : failedFuture(
+                                    gone
+                                            ? gone(shard, ErrorCode.WRITER_FORGOTTEN)
+                                            : context.leaders().unreachable(shard)));
+        }
         int level = router.levelFor(shard, levelOf(sender, open.level()));
         int next = level == 0 ? Leaders.UNKNOWN : router.proxyTo(shard, level - 1);
         if (next == Leaders.UNKNOWN) {
@@ -220,6 +253,18 @@ public final class Proxy {
     }
 
     private void refuse(Batch batch) {
+        if (!news.exists(batch.shard())) {
+            // An intake would take WRITER_FORGOTTEN for the answer to a repeat.
+            ErrorCode code = Batch.isPermanent(batch.session()) ? ErrorCode.CONFLICT : ErrorCode.WRITER_FORGOTTEN;
+            Futures.whenDone(
+                    context.loop(),
+                    news.isGone(batch.shard()),
+                    gone -> answer(Ack.refusing(
+                            batch,
+                            gone ? gone(batch.shard(), code) : context.leaders().unreachable(batch.shard()))),
+                    refusal -> answer(Ack.refusing(batch, refusal)));
+            return;
+        }
         if (Batch.isPermanent(batch.session())) { // A writer would try another proxy, but an intake has only this one.
             context.leaders().seekDetour(batch.shard());
         }
@@ -251,19 +296,32 @@ public final class Proxy {
 
     private void onResend(Link from, Resend resend) {
         senders.tell(resend.secondHand() ? WRITERS_LEVEL : 1, new Resend(resend.shards(), true));
-        askToResend(aroundCuts.takeShardsSentTo(from.node()));
+        askToResend(aroundCuts.takeShardsSentTo(from.node()), false);
     }
 
     private void onLost(int node) {
-        askToResend(Stream.concat(Stream.of(toLeaders, aroundCuts), toProxies.stream())
-                .flatMapToInt(onward -> onward.takeShardsSentTo(node)));
+        askToResend(
+                Stream.concat(Stream.of(toLeaders, aroundCuts), toProxies.stream())
+                        .flatMapToInt(onward -> onward.takeShardsSentTo(node)),
+                isTroubleHere());
     }
 
-    private void askToResend(IntStream shards) {
+    /** One node or one zone takes no more than half of the leaders with it. */
+    private boolean isTroubleHere() {
+
+        Collection<Integer> leaders = context.catalog().shards() == 0
+                ? List.of()
+                : router.tree().root().leaders();
+        long troubled =
+                leaders.stream().filter(context.peers()::isLostOrLagging).count();
+        return troubled > 1 && 2 * troubled > leaders.size();
+    }
+
+    private void askToResend(IntStream shards, boolean elsewhere) {
         List<Integer> affected = shards.boxed().toList();
         if (!affected.isEmpty()) {
             detourStop.onLost(affected);
-            senders.tell(0, new Resend(affected, false));
+            senders.tell(0, new Resend(affected, false, elsewhere));
         }
     }
 }

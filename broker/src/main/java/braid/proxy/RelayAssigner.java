@@ -81,7 +81,9 @@ public final class RelayAssigner {
         }
         seatedAt = now;
         Branch branch = branchOf(feed, streams.get(0));
-        List<Integer> relays = new ArrayList<>(router.relaysOf(branch));
+        boolean relaysMerge =
+                context.isMergedByRelays(streams.get(0), context.catalog().replicasOf(homeOf(feed, streams.get(0))));
+        List<Integer> relays = new ArrayList<>(relaysMerge ? mergingRelaysOf(branch) : router.relaysOf(branch));
         if (relays.isEmpty()) {
             return new Relays(List.of(new Relay(streams, List.of())));
         }
@@ -98,7 +100,7 @@ public final class RelayAssigner {
                 table,
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),
                 streams.contains(View.WHOLE_FEED) ? 1 : (double) streams.size() / feed.streams(),
-                mergers.size() == 1 ? fitFor(zone, mergers) : List.of(),
+                mergers.size() == 1 && !relaysMerge ? fitFor(zone, mergers) : List.of(),
                 candidates);
         Set<Integer> order = new LinkedHashSet<>(List.of(chosen));
         if (mergers.equals(order)) {
@@ -109,6 +111,14 @@ public final class RelayAssigner {
         order.addAll(mergers);
         return new Relays(List.of(new Relay(
                 streams, router.addresses(router.lastIfAvoided(router.tree().inTurnsOfZones(List.copyOf(order)))))));
+    }
+
+    /** Every change waits for its leader's loop, so a lone leader leaves the readers to its followers. */
+    private static List<Integer> mergingRelaysOf(Branch branch) {
+        List<Integer> followers = branch.helpers().stream()
+                .filter(node -> !branch.leaders().contains(node))
+                .toList();
+        return followers.size() < 2 ? branch.helpers() : followers;
     }
 
     /** Returns the nodes that are not avoided and are in a zone, or if none is named in any. */
@@ -146,6 +156,6 @@ public final class RelayAssigner {
         View view = View.of(feed, stream);
         return view.existsIn(feed)
                 ? context.mergerShard(view, feed)
-                : 0; // Subscribing says whether it is new or wrong.
+                : router.firstOpenShard(); // Subscribing says whether it is new or wrong.
     }
 }

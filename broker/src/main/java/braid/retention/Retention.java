@@ -1,28 +1,33 @@
 package braid.retention;
 
+import braid.catalog.DeletedRecords;
+import braid.catalog.RetentionRules;
 import braid.history.History;
-import braid.history.StoredFile;
 import braid.link.Futures;
-import braid.model.ClusterSettings;
-import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
-import braid.partition.PartitionLogs;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.HeadStart;
+import braid.retention.RetentionProtocol.MeasureTable;
 import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
+import braid.shard.ShardProtocol.KnownAges;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.StampsInStep;
 import braid.shard.Shards;
 import braid.shard.TrimNotes;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,21 +55,39 @@ public final class Retention {
     /** A restart keeps files longer by at most this part of the retention, and the time for which the node is down. */
     private static final int SAVES_PER_RETENTION = 200;
 
+    /** A start that would pass over changes within retention waits if they leave it this soon, and else is refused. */
+    private static final long START_PATIENCE_MILLIS = 3_000;
+
     private final NodeContext context;
     private final Shards shards;
     private final SegmentCleaner cleaner;
     private final SettingsCheck settingsCheck;
     private final GrowthForecast growth;
     private final TrimNotes notes;
+    private boolean isMeasuring;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
-    private final Map<Integer, GivenStarts> givenStarts = new TreeMap<>();
 
     public Retention(NodeContext context, Shards shards, SegmentCleaner cleaner) {
         this.cleaner = cleaner;
         this.context = context;
         this.shards = shards;
+        context.dispatcher().on(KnownAges.class, (link, told) -> {
+            Shard shard = shards.get(told.shard());
+            if (shard != null) {
+                shard.writeAges().onTold(told);
+            }
+        });
+        shards.serve(StampsInStep.class, (shard, told) -> {
+            shard.writeAges().onStampsInStep();
+            return CompletableFuture.completedFuture(new Stamped(shard.closedStamp()));
+        });
         this.settingsCheck = new SettingsCheck(context, shards);
         this.notes = new TrimNotes(context, shards);
+        shards.serve(MeasureTable.class, KeptChanges::measure);
+        shards.serve(
+                CountKept.class,
+                (shard, count) -> KeptChanges.count(
+                        shard, count, count.onlyLasting() ? ledgerOf(shard).going() : TableStamps.NONE));
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
                 .filter(shard -> shard.logs().lastStamp() > 0)
@@ -73,23 +96,41 @@ public final class Retention {
 
     public void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
-        givenStarts.keySet().removeIf(id -> shards.get(id) == null);
         List<Shard> all = shards.all();
         if (all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
-            shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
+            shards.storage().clock().saveWithin(shortestRetentionMillis() / SAVES_PER_RETENTION);
         }
-        ClusterSettings settings = settings();
-        if (settings == null) {
+        RetentionRules rules = rules();
+        if (rules == null || isMeasuring) {
             return;
         }
-        long[] excess = excessOf(all, settings, 0);
-        long[] excessSoon = settings.limitsSize() ? excessOf(all, settings, growth.afterRound(all)) : excess;
+        isMeasuring = true;
+        TrimWishes wishes = new TrimWishes(rules, DeletedRecords.trimmableIn(context.catalog()), all);
+        Futures.whenDone(
+                context.loop(),
+                wishes.measure(),
+                measured -> {
+                    isMeasuring = false;
+                    if (all.equals(shards.all())) {
+                        tellLeaders(all, wishes, rules);
+                    }
+                },
+                context.loop()::fail);
+    }
+
+    private void tellLeaders(List<Shard> all, TrimWishes wishes, RetentionRules rules) {
+        long room = roomForHistory(rules.cluster().retentionBytes());
+        boolean canRewrite = !shards.replicas().isDiskFull();
+        List<TableStamps> excess = wishes.excess(room, canRewrite);
+        List<TableStamps> excessSoon = rules.cluster().limitsSize()
+                ? wishes.excess(Math.max(0, room - growth.afterRound(all)), canRewrite)
+                : excess;
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
-            Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
+            shard.logs().history().rewriter().rewriteDue(rules.dropped()::contains);
+            Wish wish = wishes.wishFor(shard, excess.get(i), excessSoon.get(i));
             if (shard.replica().isLeader()) {
-                givenStartsOf(shard); // Notes when its term began.
                 onWish(context.self(), wish);
                 tellFullReplicasOfTrims(shard);
                 continue;
@@ -142,12 +183,18 @@ public final class Retention {
     /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. */
     public void onWish(int node, Wish wish) {
         Shard shard = shards.get(wish.shard());
-        if (shard != null && shard.replica().isLeader() && wish.settings().equals(settings())) {
+        RetentionRules rules = rules();
+        if (shard != null
+                && shard.replica().isLeader()
+                && rules != null
+                && wish.settings().equals(rules.cluster())
+                && wish.tableRules() == rules.digest()) {
             ledgerOf(shard)
                     .onWish(
                             shard,
                             node,
                             wish,
+                            rules,
                             !shards.replicas().fullDisksStalling(shard.id()).isEmpty());
         }
     }
@@ -155,88 +202,52 @@ public final class Retention {
     /** Passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
     public CompletableFuture<GivenUp> lastingEarliest(Shard shard, LastingEarliest request) {
         TrimProposer ledger = ledgerOf(shard);
-        CompletableFuture<Long> promised = ledger.promise(shard);
-        long lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
-        return promised.thenCompose(toBeTrimmed -> earliest(shard, request.partitions(), toBeTrimmed))
-                .thenCompose(through -> remember(shard, request, through).thenApply(noted -> through))
-                .thenApply(through ->
-                        new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
-    }
-
-    /**
-     * Of a reader that this leader does not remember, it must assume that it knows the present start. A new leader has yet to
-     * hear which ended files that passes over.
-     */
-    public CompletableFuture<Stamped> givenEarliest(Shard shard, GivenEarliest request) {
-        if (shard.logs().history().hasEndedFiles()
-                && !givenStartsOf(shard).isSettled(context.loop().nowMicros())) {
-            return Futures.refused(ErrorCode.BUSY, "The shard's new leader has yet to hear what has passed retention.");
-        }
-        Long given = givenStartsOf(shard).of(request.reader(), request.partitions());
-        return given != null
-                ? shard.logs()
-                        .earliest(request.partitions())
-                        .thenApply(trimmed -> new Stamped(Math.max(trimmed, given)))
-                : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
-                        .thenApply(present -> new Stamped(present.through()));
-    }
-
-    /** If the start passes over kept changes, an entry proves that no newer leader remembers an earlier one for the reader. */
-    private CompletableFuture<?> remember(Shard shard, LastingEarliest request, long through) {
-        if (request.reader() == 0) {
-            return CompletableFuture.completedFuture(null);
-        }
-        givenStartsOf(shard)
-                .note(
-                        request.reader(),
-                        request.partitions(),
+        CompletableFuture<TableStamps> promised = ledger.promise(shard);
+        long sooner = millisShortOfTheCluster(request.partitions());
+        TableStamps lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
+        return promised.thenCompose(
+                        toBeTrimmed -> KeptChanges.earliestAfter(toBeTrimmed, shard.logs(), request.partitions()))
+                .thenApply(shard.span()::unlessInherited)
+                .thenCompose(through -> request.reader() == 0
+                        ? CompletableFuture.completedFuture(through)
+                        : GivenStarts.note(shard, request.reader(), through).thenApply(noted -> through))
+                .thenApply(through -> new GivenUp(
                         through,
-                        context.loop().nowMicros());
-        return through > shard.logs().history().trimmedThrough()
-                ? shard.close(Stamps.NONE)
-                : CompletableFuture.completedFuture(null);
+                        Math.min(
+                                through, lapsed.max(ledger.lapsedThrough(shard)).highestIn(request.partitions())),
+                        shard.writeAges().retainedAfter(shard, sooner),
+                        shard.writeAges().retainedAfter(shard, sooner + START_PATIENCE_MILLIS)));
     }
 
-    private static CompletableFuture<Long> earliest(Shard shard, PartitionSet partitions, long toBeTrimmed) {
-        PartitionLogs logs = shard.logs();
-        return logs.earliest(partitions)
-                .thenCompose(trimmed -> toBeTrimmed <= trimmed
-                        ? CompletableFuture.completedFuture(trimmed)
-                        : logs.countThrough(partitions, trimmed)
-                                .thenCombine(
-                                        logs.countThrough(partitions, toBeTrimmed),
-                                        (gone, going) -> gone.equals(going) ? trimmed : toBeTrimmed)
-                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                        ? Futures.refused(
-                                                ErrorCode.BUSY, "History was trimmed while its start was looked for.")
-                                        : CompletableFuture.failedFuture(error)));
+    /** A reader of which nothing is logged may have asked an earlier release, and is taken to know the present start. */
+    public CompletableFuture<Stamped> givenEarliest(Shard shard, GivenEarliest request) {
+        CompletableFuture<?> current =
+                request.isExact() ? shard.close(Stamps.NONE) : CompletableFuture.completedFuture(null);
+        return current.thenCompose(leading -> {
+            OptionalLong given = GivenStarts.furthest(shard, request.reader(), request.sinceStamp());
+            return given.isPresent()
+                    ? shard.logs()
+                            .earliest(request.partitions())
+                            .thenApply(shard.span()::unlessInherited)
+                            .thenApply(trimmed -> new Stamped(Math.max(trimmed, given.getAsLong())))
+                    : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
+                            .thenApply(present -> new Stamped(present.through()));
+        });
     }
 
     /**
      * Moves the start for new readers past what is trimmed or about to be, and delays the trim after that. If a trim
      * that was passed over has been called off, the start moves back.
      */
-    public CompletableFuture<Stamped> fixStart(Shard shard) {
+    public CompletableFuture<Stamped> fixStart(Shard shard, FixStart request) {
         return ledgerOf(shard)
                 .promise(shard)
                 .thenCompose(toBeTrimmed -> {
-                    long through = Math.max(toBeTrimmed, shard.logs().history().trimmedThrough());
-                    return through == shard.marks().startAt(Long.MAX_VALUE)
-                            ? CompletableFuture.completedFuture(null)
-                            : shard.submit(new Command.MoveStart(through, true));
+                    Command move = shard.marks()
+                            .moveTo(toBeTrimmed.max(shard.logs().history().trims()), request.tables());
+                    return move == null ? CompletableFuture.completedFuture(null) : shard.submit(move);
                 })
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
-    }
-
-    /** Returns for each shard the end of the last file that must go, once so many more bytes have come. */
-    private long[] excessOf(List<Shard> all, ClusterSettings settings, long comingBytes) {
-        return !settings.limitsSize()
-                ? new long[all.size()]
-                : SizeLimit.excessThrough(
-                        all.stream()
-                                .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
-                                .toList(),
-                        Math.max(0, roomForHistory(settings.retentionBytes()) - comingBytes));
     }
 
     /** What the journal keeps in vain counts too, up to the share beyond which it is the cleaner's job to make room. */
@@ -244,50 +255,25 @@ public final class Retention {
         return limitBytes - Math.min(cleaner.wastedBytes(), limitBytes / SegmentCleaner.WASTE_DIVISOR);
     }
 
-    private Wish wishFor(
-            Shard shard, ClusterSettings settings, long excessThrough, long excessSoonThrough, int shardCount) {
-        History history = shard.logs().history();
-        boolean tooLarge = settings.limitsSize()
-                && history.openFileBytes() > settings.retentionBytes() / shardCount / FILES_PER_RETENTION;
-        long retention = settings.retentionMillis();
-        return new Wish(
-                shard.id(),
-                olderThan(retention + retention / GRACES_PER_RETENTION, history),
-                excessThrough,
-                excessSoonThrough,
-                tooLarge,
-                history.latest().openStart(),
-                olderThan(retention, history),
-                settings);
-    }
-
-    /** Returns the end of the last file that was ended so long ago, or 0. */
-    private static long olderThan(long millis, History history) {
-        long through = 0;
-        for (StoredFile file : history.endedFiles()) {
-            if (file.isEnded()) {
-                if (history.clock().millis() - file.endedAtMillis() < millis) {
-                    break;
-                }
-                through = file.end();
-            }
-        }
-        return through;
-    }
-
     /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */
-    private @Nullable ClusterSettings settings() {
-        return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
+    private @Nullable RetentionRules rules() {
+        return context.catalog().hasBeenCurrent() ? settingsCheck.rules() : null;
     }
 
-    private GivenStarts givenStartsOf(Shard shard) {
-        long term = shard.replica().term();
-        GivenStarts starts = givenStarts.get(shard.id());
-        if (starts == null || starts.term() != term) {
-            starts = new GivenStarts(term, context.loop().nowMicros());
-            givenStarts.put(shard.id(), starts);
-        }
-        return starts;
+    private long shortestRetentionMillis() {
+        RetentionRules rules = settingsCheck.rules();
+        return rules == null ? Long.MAX_VALUE : rules.shortestMillis();
+    }
+
+    /** Returns by how much the changes of some partitions may pass retention before the cluster's would. */
+    private long millisShortOfTheCluster(PartitionSet partitions) {
+        RetentionRules rules = settingsCheck.rules();
+        return rules == null
+                ? 0
+                : partitions
+                        .tables()
+                        .mapToLong(table -> rules.cluster().retentionMillis() - rules.millisOf(table))
+                        .reduce(0, Math::max);
     }
 
     private TrimProposer ledgerOf(Shard shard) {

@@ -3,6 +3,8 @@ package braid.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Adopted;
 import braid.catalog.Schema.Member;
@@ -28,16 +30,28 @@ final class SettingsCheck {
     private final NodeContext context;
     private final Shards shards;
     private @Nullable CompletableFuture<InForce> nextAnswer;
+    private @Nullable RetentionRules rules;
 
     SettingsCheck(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
+        context.catalog().onChange(() -> rules = null);
         shards.serve(ReadSettings.class, (catalog, request) -> answer(catalog));
         context.dispatcher().serve(ReadFile.class, (link, request) -> completedFuture(new Configured(ownFile())));
     }
 
+    /** Returns the rules in this node's copy of the catalog, or null while it has no settings. */
+    @Nullable
+    RetentionRules rules() {
+        if (rules == null) {
+            rules = RetentionRules.in(context.catalog());
+        }
+        return rules;
+    }
+
     /** Returns whether these were in force at some moment after the call. Without an answer they were not. */
-    CompletableFuture<Boolean> confirm(ClusterSettings settings) {
+    CompletableFuture<Boolean> confirm(RetentionRules rules) {
+        ClusterSettings settings = rules.cluster();
         if (nextAnswer == null) {
             // All that ask in this turn of the loop share one request.
             nextAnswer = completedFuture(new ReadSettings()).thenComposeAsync(this::ask, context.loop());
@@ -45,7 +59,10 @@ final class SettingsCheck {
         return nextAnswer
                 .thenCompose(answer -> {
                     Adopted adopted = answer.adopted();
-                    return adopted == null || !adopted.settings().equals(settings)
+                    return adopted == null
+                                    || !adopted.settings().equals(settings)
+                                    || answer.tableRules() != rules.digest()
+                                    || answer.keeping() != Keeping.digestOf(context.catalog())
                             ? completedFuture(false)
                             : adopted.commanded() ? completedFuture(true) : someFileAgrees(settings);
                 })
@@ -80,6 +97,11 @@ final class SettingsCheck {
         return completedFuture(false);
     }
 
+    private long tableRulesDigest() {
+        RetentionRules own = rules();
+        return own == null ? 0 : own.digest();
+    }
+
     private ClusterSettings ownFile() {
         return context.config().policy().asSettings();
     }
@@ -97,6 +119,8 @@ final class SettingsCheck {
         return current.thenApply(done -> new InForce(
                 context.catalog().get(Schema.DOUBT, "") == null
                         ? context.catalog().get(Schema.SETTINGS, "")
-                        : null));
+                        : null,
+                Keeping.digestOf(context.catalog()),
+                tableRulesDigest()));
     }
 }

@@ -1,9 +1,13 @@
 package braid.retention;
 
+import braid.catalog.RetentionRules;
+import braid.compaction.TableValues;
+import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
@@ -14,14 +18,21 @@ import braid.shard.Shard;
 import braid.shard.TrimNotes;
 import braid.wire.Message;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of {@link Retention} for one shard: it hears the replicas' wishes, and proposes trims and seals. */
 final class TrimProposer {
+    /** A trim by time waits at least so long for its notes. The repair of a file that they find damaged begins in the next round. */
+    private static final long REPAIR_MICROS = 3 * Retention.ROUND_MICROS;
+
     private static final long WISH_LIFE_MICROS = 5 * Retention.ROUND_MICROS / 2;
 
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
@@ -30,7 +41,7 @@ final class TrimProposer {
     private record Heard(Wish wish, long atMicros) {}
 
     /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
-    private record PendingTrim(long through, long lapsed, long atMicros) {}
+    private record PendingTrim(TableStamps through, TableStamps lapsed, long atMicros) {}
 
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
@@ -45,19 +56,19 @@ final class TrimProposer {
     /** The same for a trim on full disks, which cannot wait for one whose notes have no room. */
     private CompletableFuture<?> notingInHaste = CompletableFuture.completedFuture(null);
 
-    /** The trim that has been proposed and is not applied yet, or 0. */
-    private long trimmingThrough;
+    /** The trim that has been proposed and is not applied yet, if any. */
+    private TableStamps trimmingThrough = TableStamps.NONE;
 
     /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
-    private @Nullable ClusterSettings decidedUnder;
+    private @Nullable RetentionRules decidedUnder;
 
-    /** Those that are not applied yet, rising. */
+    /** Those that are not applied yet. Each covers those before it. */
     private final ArrayDeque<PendingTrim> pendingTrims = new ArrayDeque<>();
 
     private long promisedUntilMicros = Long.MIN_VALUE;
 
     /** What a majority call past retention. */
-    private long lapsedThrough;
+    private TableStamps lapsedThrough = TableStamps.NONE;
 
     TrimProposer(NodeContext context, SettingsCheck settingsCheck, TrimNotes notes) {
         this.notes = notes;
@@ -68,39 +79,44 @@ final class TrimProposer {
     /** Forgets what it decided as leader. */
     void follow() {
         pendingTrims.clear();
-        lapsedThrough = 0;
+        lapsedThrough = TableStamps.NONE;
     }
 
-    /** Returns the stamp after which nothing will be trimmed for a while. All up to it is given up. */
-    CompletableFuture<Long> promise(Shard shard) {
+    /** Returns for each table the stamp after which nothing will be trimmed for a while. All up to it is given up. */
+    CompletableFuture<TableStamps> promise(Shard shard) {
         pending(
                 shard,
                 heard.values().stream()
                         .filter(each -> context.loop().nowMicros() - each.atMicros <= WISH_LIFE_MICROS)
-                        .mapToLong(each -> each.wish.excessSoonThrough())
-                        .reduce(0, Math::max));
+                        .map(each -> each.wish.excessSoonThrough())
+                        .reduce(TableStamps.NONE, TableStamps::max));
         holdTrims();
         announce(shard, new HeadStart(shard.id()));
-        long going = Math.max(lastPendingTrim(), lapsedThrough);
+        TableStamps going = going();
         if (decidedUnder == null
-                || going <= Math.max(trimmingThrough, shard.logs().history().trimmedThrough())) {
+                || trimmingThrough.max(shard.logs().history().trims()).covers(going)) {
             return CompletableFuture.completedFuture(trimmingThrough);
         }
         CompletableFuture<Boolean> confirmed = settingsCheck.confirm(decidedUnder);
         context.loop().schedule(PATIENCE_MICROS, () -> confirmed.complete(false));
-        return confirmed.thenApply(inForce -> Math.max(inForce ? going : 0, trimmingThrough));
+        return confirmed.thenApply(inForce -> inForce ? going.max(trimmingThrough) : trimmingThrough);
+    }
+
+    /** Returns what is past retention or is to be trimmed, unless the rules change. */
+    TableStamps going() {
+        return lastPendingTrim().max(lapsedThrough);
     }
 
     /** Returns the stamp up to which changes are, or once were, past retention. */
-    long lapsedThrough(Shard shard) {
+    TableStamps lapsedThrough(Shard shard) {
         Lapse logged = shard.marks().lapse();
         ClusterSettings settings = context.catalog().settings();
         // An earlier release did not say why it trimmed.
         long byAgeAlone = settings != null && settings.limitsSize()
                 ? 0
                 : shard.logs().history().trimmedThrough();
-        long decided = Math.max(lapsedThrough, pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().lapsed);
-        return Math.max(decided, logged == null ? byAgeAlone : logged.through());
+        TableStamps decided = pendingTrims.isEmpty() ? lapsedThrough : lapsedThrough.max(pendingTrims.getLast().lapsed);
+        return decided.max(logged == null ? TableStamps.ofAll(byAgeAlone) : logged.byTable());
     }
 
     /** Makes the trims that are decided from now on wait for a head start. */
@@ -118,9 +134,9 @@ final class TrimProposer {
         }
     }
 
-    void onWish(Shard shard, int node, Wish wish, boolean isStalledByFullDisks) {
-        if (!wish.settings().equals(decidedUnder)) {
-            decidedUnder = wish.settings();
+    void onWish(Shard shard, int node, Wish wish, RetentionRules rules, boolean isStalledByFullDisks) {
+        if (!rules.equals(decidedUnder)) {
+            decidedUnder = rules;
             follow();
             heard.clear();
         }
@@ -128,51 +144,64 @@ final class TrimProposer {
         heard.put(node, new Heard(wish, now));
         heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
         Manifest manifest = shard.logs().history().latest();
-        lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
-        long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
+        lapsedThrough = inEndedFiles(shard, agreed(shard, Wish::lapsedThrough));
+        TableStamps through =
+                inEndedFiles(shard, agreed(shard, Wish::oldThrough).max(wish.excessThrough()));
         pending(shard, through);
         PendingTrim due = pendingTrims.stream()
-                .filter(pending -> now >= pending.atMicros)
+                .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
                 .reduce((first, later) -> later)
                 .orElse(null);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
-            long pending = Math.max(due.through, through);
+            TableStamps pending = due.through.max(through);
             notingInHaste = afterNotes(
                     notes.proposeThrough(shard, pending),
                     Retention.ROUND_MICROS,
-                    () -> trim(shard, wish.settings(), due, pending));
+                    () -> trim(shard, rules, due, pending.all()));
         } else if (due != null && !isStalledByFullDisks && noting.isDone()) {
-            noteAndTrim(shard, wish.settings(), due);
+            noteAndTrim(shard, rules, due);
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
-                && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
+                && ((wish.endFile() && wish.openStart() == manifest.openStart())
+                        || isOpenFileOld(shard, manifest, rules))) {
             sealing = true;
             submit(shard, new Command.Seal(true), () -> sealing = false);
         }
     }
 
-    private void pending(Shard shard, long wished) {
+    private void pending(Shard shard, TableStamps wished) {
         Manifest manifest = shard.logs().history().latest();
-        pendingTrims.removeIf(pending -> pending.through <= manifest.trimmedThrough());
-        long through = Math.min(manifest.openStart(), wished);
-        if (through > Math.max(manifest.trimmedThrough(), lastPendingTrim())) {
+        pendingTrims.removeIf(pending -> manifest.trims().covers(pending.through));
+        TableStamps through = inEndedFiles(shard, wished).max(lastPendingTrim()).beyond(manifest.trims());
+        if (!manifest.trims().max(lastPendingTrim()).covers(through)) {
             pendingTrims.add(new PendingTrim(through, lapsedThrough(shard), promisedUntilMicros));
         }
     }
 
-    private long lastPendingTrim() {
-        return pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().through;
+    /** A replica that is ahead, or has another history, may name files that this one lacks. */
+    private static TableStamps inEndedFiles(Shard shard, TableStamps wished) {
+        History history = shard.logs().history();
+        TableStamps ended = wished.atMost(history.latest().openStart());
+        return ended.only(table -> history.isBetweenFiles(ended.of(table)));
+    }
+
+    private TableStamps lastPendingTrim() {
+        return pendingTrims.isEmpty() ? TableStamps.NONE : pendingTrims.getLast().through;
     }
 
     /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
-    private void noteAndTrim(Shard shard, ClusterSettings settings, PendingTrim pending) {
-        long graceMicros =
-                settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
+    private void noteAndTrim(Shard shard, RetentionRules rules, PendingTrim pending) {
+        long patienceMicros = rules.cluster().limitsSize()
+                        || Arrays.stream(pending.through.tables())
+                                .anyMatch(table -> rules.of(table).limitsSize()
+                                        || rules.dropped().contains(table))
+                ? Retention.ROUND_MICROS
+                : Math.max(REPAIR_MICROS, rules.shortestMillis() * 1000 / Retention.GRACES_PER_RETENTION);
         noting = afterNotes(
-                notes.noteThrough(shard, pending.through),
-                Math.max(Retention.ROUND_MICROS, graceMicros),
-                () -> trim(shard, settings, pending, 0));
+                notes.noteThrough(shard, pending.through, patienceMicros),
+                patienceMicros,
+                () -> trim(shard, rules, pending, 0));
     }
 
     private CompletableFuture<?> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
@@ -183,41 +212,66 @@ final class TrimProposer {
     }
 
     /** Trims what is due to be trimmed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */
-    private void trim(Shard shard, ClusterSettings settings, PendingTrim pending, long pendingThrough) {
-        long through = pending.through;
+    private void trim(Shard shard, RetentionRules rules, PendingTrim pending, long pendingThrough) {
+        TableStamps through = pending.through;
         Futures.whenDone(
                 context.loop(),
-                settingsCheck.confirm(settings),
+                settingsCheck.confirm(rules),
                 inForce -> {
-                    if (!inForce || !pendingTrims.contains(pending)) {
+                    if (!inForce || !pendingTrims.contains(pending) || !isCompacted(shard, through)) {
                         return;
                     }
-                    if (trimmingThrough == 0
-                            && through > shard.logs().history().latest().trimmedThrough()) {
+                    if (trimmingThrough.equals(TableStamps.NONE)
+                            && !shard.logs().history().latest().trims().covers(through)) {
                         trimmingThrough = through;
-                        submit(shard, new Command.Trim(through, new Lapse(pending.lapsed)), () -> trimmingThrough = 0);
+                        submit(
+                                shard,
+                                new Command.Trim(through, pending.lapsed),
+                                () -> trimmingThrough = TableStamps.NONE);
                     }
                     if (pendingThrough > 0) {
-                        announce(shard, new TrimPending(shard.id(), pendingThrough));
+                        announce(
+                                shard,
+                                new TrimPending(
+                                        shard.id(),
+                                        isCompacted(shard, TableStamps.ofAll(pendingThrough))
+                                                ? pendingThrough
+                                                : through.all()));
                     }
                 },
                 context.loop()::fail);
     }
 
-    /** Returns the highest stamp that a majority of the voters have reached in their wishes. */
-    private long agreed(Shard shard, ToLongFunction<Wish> stamp) {
-        long[] votes = shard.replica().members().voters().stream()
+    private boolean isCompacted(Shard shard, TableStamps through) {
+        return TableValues.allowTrim(shard, context.catalog(), through::of);
+    }
+
+    /** Returns for each table the highest stamp that a majority of the voters have reached in their wishes. */
+    private TableStamps agreed(Shard shard, Function<Wish, TableStamps> stamps) {
+        List<TableStamps> votes = shard.replica().members().voters().stream()
                 .map(heard::get)
-                .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
-                .sorted()
-                .toArray();
+                .map(each -> each == null ? TableStamps.NONE : stamps.apply(each.wish))
+                .toList();
         // The only voter after a forced recovery must not delete by its own clock alone.
-        return votes.length == 1 && context.catalog().nodes() > 1 ? 0 : votes[(votes.length - 1) / 2];
+        if (votes.size() == 1 && context.catalog().nodes() > 1) {
+            return TableStamps.NONE;
+        }
+        return TableStamps.of(
+                median(votes, TableStamps::all),
+                votes.stream()
+                        .flatMapToInt(vote -> Arrays.stream(vote.tables()))
+                        .distinct()
+                        .boxed()
+                        .collect(Collectors.toMap(table -> table, table -> median(votes, vote -> vote.of(table)))));
+    }
+
+    private static long median(List<TableStamps> votes, ToLongFunction<TableStamps> stamp) {
+        return votes.stream().mapToLong(stamp).sorted().toArray()[(votes.size() - 1) / 2];
     }
 
     /** Ending a file early loses nothing, so either sign will do. Only the stamp outlasts a restart. */
-    private boolean isOpenFileOld(Shard shard, Manifest manifest) {
-        long spanMillis = context.catalog().retentionMillis() / Retention.FILES_PER_RETENTION;
+    private boolean isOpenFileOld(Shard shard, Manifest manifest, RetentionRules rules) {
+        long spanMillis = TrimWishes.fileSpanMillis(shard, rules);
         long stamp = manifest.openWindows() > 0
                 ? manifest.openFirstStamp()
                 : shard.logs().lastStamp();

@@ -68,7 +68,7 @@ public final class Anchor {
 
     /** Takes an operator's word that a folder has gone back to a backup, from which a new history begins. Blocks. */
     public static void nameRestore(Disk disk, String history) throws IOException {
-        HistoryName.requireNew(disk, history);
+        HistoryName.requireNew(disk, history, !isSaidToBeRestored(disk));
         try {
             markRestored(disk);
         } catch (Disk.FullException full) {

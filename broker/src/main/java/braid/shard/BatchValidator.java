@@ -1,11 +1,15 @@
 package braid.shard;
 
+import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
@@ -13,14 +17,21 @@ import braid.wire.MalformedException;
 import java.util.Map;
 
 /** Checks a batch before it enters the log, because whatever enters must be deliverable to every reader.
- * An instance is for one thread, which need not be the loop.
+ * Safe on any thread.
  */
 final class BatchValidator {
     private final Map<Integer, Feed> tables;
-    private final ChangeFormat change = new ChangeFormat();
+    private final ShardMap shards;
+    private final DroppedTables dropped;
 
-    BatchValidator(Map<Integer, Feed> tables) {
+    /** The tables that only the shard's log knows to be dropped. */
+    private final PartitionSet droppedInLog;
+
+    BatchValidator(Map<Integer, Feed> tables, ShardMap shards, DroppedTables dropped, PartitionSet droppedInLog) {
+        this.droppedInLog = droppedInLog;
+        this.dropped = dropped;
         this.tables = tables;
+        this.shards = shards;
     }
 
     /** Throws unless the batch is within the limits. It reads none of the changes. */
@@ -35,25 +46,40 @@ final class BatchValidator {
 
     /** Throws unless each change is well formed, is for the table that its writer means, and has its key in its own partition. */
     void admit(Batch batch) {
+        ChangeFormat change = new ChangeFormat();
         Feed feed = null;
         Table table = null;
         Table misplaced = null;
+        ShardRange range = shards.range(batch.shard());
         long tableSum = 0;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 long id = in.readVarint();
                 if (feed == null || table == null || table.id() != PartitionIds.table(id)) {
+                    if (Batch.isPermanent(batch.session()) && dropped.contains(PartitionIds.table(id))) {
+                        // An intake can only finish a round that it has committed. Retention then removes the change.
+                        change.read(in);
+                        change.validate();
+                        continue;
+                    }
                     feed = feedOf(id, batch);
                     table = feed.tables().get(0);
                     if (!table.pinned() && batch.changes().length() > Limits.BATCH_BYTES) {
                         throw tooLarge();
                     }
                 }
+                if (table.mayGain(PartitionIds.partition(id))) {
+                    throw new BraidException(
+                            ErrorCode.UNAVAILABLE,
+                            "This node has not heard that table " + table.name() + " has grown.");
+                }
                 tableSum += feed.identity();
                 change.read(in);
                 change.validate();
                 int partition = table.partitionOf(change);
-                if (id != PartitionIds.of(table.id(), partition) || table.shardOf(partition) != batch.shard()) {
+                if (id != PartitionIds.of(table.id(), partition)
+                        || range == null
+                        || !range.contains(table.slotOf(partition))) {
                     misplaced = table;
                 }
             }
@@ -72,6 +98,9 @@ final class BatchValidator {
         Feed feed = tables.get(PartitionIds.table(partitionId));
         if (feed == null) {
             throw batch.unknownTable(PartitionIds.table(partitionId));
+        }
+        if (droppedInLog.hasSomeOf(feed.id()) && !Batch.isPermanent(batch.session())) {
+            throw DropNotes.refusal(feed.id());
         }
         return feed;
     }

@@ -1,6 +1,7 @@
 package braid.shard;
 
 import braid.model.Piece;
+import braid.model.TableStamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -28,11 +29,23 @@ public sealed interface Command {
      * Drops the history files that lie wholly at or below a stamp.
      *
      * @param lapse how far the shard's changes were past retention then. Older logs do not say
+     * @param tables null unless some tables are trimmed further, each up to the end of a file
      */
     @Tag(4)
-    record Trim(long throughStamp, LogMarks.@Nullable Lapse lapse) implements Command {
+    record Trim(
+            long throughStamp,
+            LogMarks.@Nullable Lapse lapse,
+            @Nullable TableStamps tables) implements Command {
         public Trim(long throughStamp) {
-            this(throughStamp, null);
+            this(throughStamp, null, null);
+        }
+
+        public Trim(TableStamps through, TableStamps lapsed) {
+            this(through.all(), LogMarks.Lapse.of(lapsed), through.unlessUniform());
+        }
+
+        TableStamps through() {
+            return TableStamps.stored(throughStamp, tables);
         }
     }
 
@@ -40,9 +53,20 @@ public sealed interface Command {
      * From now on, readers that start at the earliest change leave out those at or below a stamp.
      *
      * @param mayLower false in older logs, where such an entry does nothing unless it raises the start
+     * @param tables those whose own start moves. A table starts at the later of that and the stamp for all
      */
     @Tag(5)
-    record MoveStart(long throughStamp, boolean mayLower) implements Command {}
+    record MoveStart(long throughStamp, boolean mayLower, List<TableStart> tables) implements Command {}
+
+    record TableStart(int table, long throughStamp) {}
+
+    /** Takes up the partitions of ended shards, with their {@link braid.history.EndPositions} and registers. Only the first counts. */
+    @Tag(20)
+    record Begin(Bytes endPositions, List<Registers.Put> puts) implements Command {}
+
+    /** Takes up some of those end positions ahead of {@link Begin}, so that it need not carry the idle ones. After it, this is void. */
+    @Tag(40)
+    record InheritAhead(Bytes endPositions) implements Command {}
 
     /**
      * Writers' changes, sorted and compressed by the leader, which has dropped the repeats.
@@ -54,6 +78,7 @@ public sealed interface Command {
      * @param roomKib the {@link ReplicaRoom} of the leader. It is in the log since all replicas must apply it alike. Older logs
      *     have 0, for no limit
      * @param marks only in a block of idempotent Kafka producers' changes to pinned tables, which has one batch
+     * @param mayFlush false in the logs of releases without an index of partitions, which some replicas have applied without one
      */
     @Tag(6)
     record Block(
@@ -61,7 +86,9 @@ public sealed interface Command {
             Bytes receipts,
             List<Piece> pieces,
             int roomKib,
-            @Nullable ProducerMarks marks) implements Command {
+            @Nullable ProducerMarks marks,
+            boolean mayFlush)
+            implements Command {
         static final Fields<Block> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Block block) {
@@ -69,9 +96,8 @@ public sealed interface Command {
                 out.writeSized(block.receipts);
                 Records.writeList(out, Piece.class, block.pieces);
                 out.writeSigned(block.roomKib);
-                if (block.marks != null) {
-                    Records.writeNullable(out, ProducerMarks.class, block.marks);
-                }
+                Records.writeNullable(out, ProducerMarks.class, block.marks);
+                out.writeByte(block.mayFlush ? 1 : 0);
             }
 
             @Override
@@ -81,20 +107,21 @@ public sealed interface Command {
                         in.readSized(),
                         Records.readList(in, Piece.class),
                         in.hasRemaining() ? (int) in.readSigned() : 0,
-                        in.hasRemaining() ? Records.readNullable(in, ProducerMarks.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, ProducerMarks.class) : null,
+                        in.hasRemaining() && in.readByte() != 0);
             }
         };
 
         Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) {
-            this(batches, receipts, pieces, roomKib, null);
+            this(batches, receipts, pieces, roomKib, null, true);
         }
 
         Block withMarks(ProducerMarks added) {
-            return new Block(batches, receipts, pieces, roomKib, added);
+            return new Block(batches, receipts, pieces, roomKib, added, mayFlush);
         }
 
         Block withRoom(int kib) {
-            return new Block(batches, receipts, pieces, kib, marks);
+            return new Block(batches, receipts, pieces, kib, marks, mayFlush);
         }
     }
 }

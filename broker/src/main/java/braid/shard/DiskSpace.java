@@ -75,7 +75,7 @@ final class DiskSpace implements FreeSpace {
                     freeBytes = answer;
                     admittedBytes = 0;
                     entryBytes = 0;
-                    host.loop().schedule(POLL_MICROS, this::poll);
+                    host.loop().scheduleAbout(POLL_MICROS, this::poll);
                 },
                 host.loop()::fail);
     }

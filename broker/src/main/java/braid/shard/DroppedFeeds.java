@@ -13,7 +13,7 @@ import java.util.List;
  * either, and must still wait. Ids are never reused, so this takes one run for each gap between the live feeds.
  */
 record DroppedFeeds(List<Run> runs) {
-    private static final String KEY = "dropped";
+    static final String KEY = "dropped";
 
     /** The ids from {@code first} to {@code last}, both included. */
     record Run(int first, int last) {}

@@ -86,14 +86,14 @@ final class JournalExpiry {
     private boolean holdsWhatHistoryHasLost() {
         shards.all()
                 .forEach(shard -> erasedThrough.putIfAbsent(
-                        shard.id(), shard.logs().history().trimmedThrough()));
+                        shard.id(), shard.logs().history().trims().highest()));
         return erasedThrough.entrySet().stream().anyMatch(erased -> {
             Shard shard = shards.get(erased.getKey());
             if (shard == null) {
                 return true;
             }
             History history = shard.logs().history();
-            return Math.min(history.trimmedThrough(), history.checkpointedThrough()) > erased.getValue();
+            return Math.min(history.trims().highest(), history.checkpointedThrough()) > erased.getValue();
         });
     }
 

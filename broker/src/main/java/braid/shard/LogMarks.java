@@ -1,9 +1,12 @@
 package braid.shard;
 
 import braid.model.Dates.Span;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.raft.TermStart;
 import braid.shard.StepFunction.Step;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +23,31 @@ public final class LogMarks {
             @Nullable Restore restore,
             long coldStartUnsure,
             @Nullable Lapse lapse,
-            List<Span> gaps) {}
+            List<Span> gaps,
+            List<TableStarts.Saved> tableStarts) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
 
     /** The changes up to a stamp have been past retention. Later ones that are gone were trimmed for the size. */
-    public record Lapse(long through) {}
+    public record Lapse(long through, @Nullable TableStamps tables) {
+
+        static Lapse of(TableStamps stamps) {
+            return new Lapse(stamps.all(), stamps.unlessUniform());
+        }
+
+        public TableStamps byTable() {
+            return TableStamps.stored(through, tables);
+        }
+    }
 
     /** For each stamp, the id of the term in which it was closed. */
     final StepFunction epochs;
 
     /** For each stamp, where a reader begins that starts at the earliest change then. */
     private final StepFunction starts;
+
+    private final TableStarts tableStarts;
 
     final ChangeGaps gaps;
 
@@ -44,6 +59,7 @@ public final class LogMarks {
     LogMarks(@Nullable Saved saved) {
         epochs = new StepFunction(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
         starts = new StepFunction(saved == null ? List.of() : saved.starts);
+        tableStarts = new TableStarts(saved == null ? List.of() : saved.tableStarts);
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
@@ -56,9 +72,26 @@ public final class LogMarks {
         return starts.at(stamp).value();
     }
 
+    /** Does the same for each table of some partitions. */
+    public TableStamps startsAt(long stamp, PartitionSet partitions) {
+        return tableStarts.at(stamp, partitions, startAt(stamp));
+    }
+
+    /** Returns the entry that gives some partitions' tables these starts, or null if they have them. */
+    public Command.@Nullable MoveStart moveTo(TableStamps wanted, PartitionSet partitions) {
+        TableStamps present = tableStarts.at(Long.MAX_VALUE, partitions, wanted.all());
+        List<Command.TableStart> moved = Arrays.stream(wanted.max(present).tables())
+                .filter(table -> partitions.hasSomeOf(table) && wanted.of(table) != present.of(table))
+                .mapToObj(table -> new Command.TableStart(table, wanted.of(table)))
+                .toList();
+        return moved.isEmpty() && wanted.all() == startAt(Long.MAX_VALUE)
+                ? null
+                : new Command.MoveStart(wanted.all(), true, moved);
+    }
+
     /** Returns the stamp of the entry that last moved the start, or {@link Stamps#NONE}. */
     public long startMovedAt() {
-        return Math.max(Stamps.NONE, starts.last().after() + 1);
+        return Math.max(tableStarts.movedAt(), starts.last().after() + 1);
     }
 
     /** Returns the id of the term in which a stamp was closed. */
@@ -98,6 +131,7 @@ public final class LogMarks {
     }
 
     void onStartMoved(long stamp, Command.MoveStart move) {
+        tableStarts.onMoved(stamp, move);
         if (move.mayLower() || move.throughStamp() > starts.last().value()) {
             starts.add(new Step(stamp - 1, move.throughStamp()));
         }
@@ -106,13 +140,22 @@ public final class LogMarks {
     void onTrimmed(Command.Trim trim) {
         epochs.forgetThrough(trim.throughStamp());
         starts.forgetThrough(trim.throughStamp());
-        if (lapse == null || (trim.lapse() != null && trim.lapse().through > lapse.through)) {
-            lapse = trim.lapse();
+        if (trim.lapse() != null) {
+            lapse = lapse == null
+                    ? trim.lapse()
+                    : Lapse.of(lapse.byTable().max(trim.lapse().byTable()));
         }
     }
 
     Saved toCheckpoint() {
         return new Saved(
-                epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure, lapse, gaps.toCheckpoint());
+                epochs.steps(),
+                starts.steps(),
+                coldStartAfter,
+                restore,
+                coldStartUnsure,
+                lapse,
+                gaps.toCheckpoint(),
+                tableStarts.toCheckpoint());
     }
 }

@@ -2,6 +2,7 @@ package braid.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.ComputePool;
 import braid.model.BraidException;
 import braid.model.PartitionIds;
 import braid.protocol.WriteProtocol.Batch;
@@ -20,9 +21,6 @@ public final class MarkedWrites {
     /** A block names a session for its changes. No intake has this one. */
     private static final long SESSION = Batch.permanentSession(0xFFFF);
 
-    /** For a smaller block, the trip to another thread costs more than the work. */
-    private static final int OFF_LOOP_BYTES = 64 << 10;
-
     private final Shards shards;
     private final Shard shard;
     private final LeaderRounds leading;
@@ -38,12 +36,23 @@ public final class MarkedWrites {
         shards.requireRoom(shards.led(shard.id()), bytes);
     }
 
+    /** Returns whether the shard takes so many bytes of changes just now. */
+    public boolean hasRoom(int bytes) {
+        try {
+            requireRoom(bytes);
+            return shard.span().isSettled() && !shard.span().hasEnded();
+        } catch (BraidException refusal) {
+            return false;
+        }
+    }
+
     /**
      * Commits changes, which are as in a {@link Batch}, and returns their stamp. After a failure they may or may not be saved.
      *
+     * @param batches in how many batches the producers sent them. Many small ones are no bulk load, however large the round.
      * @param stillWanted is asked just before the entry is proposed
      */
-    public CompletableFuture<Long> save(Bytes changes, ProducerMarks marks, BooleanSupplier stillWanted) {
+    public CompletableFuture<Long> save(Bytes changes, int batches, ProducerMarks marks, BooleanSupplier stillWanted) {
         CompletableFuture<WriteGate.Pass> entered = new CompletableFuture<>();
         var source =
                 new WriteGate.Source("", PartitionIds.table(changes.reader().readVarint()));
@@ -53,20 +62,20 @@ public final class MarkedWrites {
         } catch (BraidException overloaded) {
             entered.completeExceptionally(overloaded);
         }
-        return entered.thenCompose(pass -> encode(changes)
+        return entered.thenCompose(pass -> encode(changes, batches)
                 .thenCompose(block -> propose(block, marks, stillWanted))
                 .whenComplete((stamp, failure) -> leading.gate.leave(pass, failure == null)));
     }
 
-    private CompletableFuture<Block> encode(Bytes changes) {
+    private CompletableFuture<Block> encode(Bytes changes, int batches) {
         long number = shard.closedStamp(); // It rises from one write to the next.
         Batch batch = new Batch(shard.id(), SESSION, Long.MAX_VALUE, number, number - 1, changes, true);
-        long[] cuts = shard.logs().watchedBounds();
-        int compressFrom = leading.compressFrom();
-        Supplier<Block> job = () -> BlockEncoder.encode(List.of(batch), checked -> true, cuts, compressFrom);
-        return changes.length() >= OFF_LOOP_BYTES
-                ? leading.context.host().calculator().submit(job::get)
-                : completedFuture(job.get());
+        var format = leading.formats.next(shard.watches().cuts.all(), changes.length(), batches);
+        ComputePool cores = leading.context.host().calculator();
+        int helpers = format.helpersFor(changes.length());
+        Supplier<Block> job =
+                () -> BlockEncoder.encode(List.of(batch), checked -> true, format, jobs -> cores.runAll(jobs, helpers));
+        return format.isQuickToEncode(changes.length()) ? completedFuture(job.get()) : cores.submit(job::get);
     }
 
     private CompletableFuture<Long> propose(Block block, ProducerMarks marks, BooleanSupplier stillWanted) {

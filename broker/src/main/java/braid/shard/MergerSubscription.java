@@ -5,9 +5,11 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.partition.Registration;
 import braid.partition.Slice;
 import braid.peer.OutgoingSubscription;
@@ -16,6 +18,7 @@ import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +42,20 @@ final class MergerSubscription extends OutgoingSubscription {
     private final KeyFilter filter;
     private @Nullable Registration registration;
     private Position position;
+
+    /** The partitions to read, or null until the shard's successors, if any, have said which to leave out. */
+    private @Nullable PartitionSet toRead;
+
     private long fence = Fences.NO_LIMIT;
     /** What was trimmed up to this stamp is known not to be the view's. */
     private long nothingThrough = Stamps.NONE;
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
+
+    /** No watched partition changed after the first of these stamps, up to the second. So a read need not look there. */
+    private long quietAfter = Long.MAX_VALUE;
+
+    private long quietThrough = Stamps.NONE;
 
     private DateNote sentDates = DateNote.NONE;
     private boolean reading;
@@ -65,10 +77,24 @@ final class MergerSubscription extends OutgoingSubscription {
 
     /** Registers before the first look, so that no change can fall in between. */
     void start() {
-        registration = shard.logs().register(request.partitions(), () -> ready = true);
+        registration = shard.logs().register(request.partitions(), this::wake);
         shard.watches().add(this);
         findFence();
         pump();
+    }
+
+    boolean isFencedIn(IntPredicate feeds) {
+        Fencing fencing = request.fencing();
+        return fencing != null && feeds.test(fencing.feed());
+    }
+
+    /** Runs while the entry with the change is being applied, whose stamp is then the closed one. */
+    private void wake() {
+        if (!ready) {
+            ready = true;
+            quietThrough = shard.closedStamp() - 1;
+            shard.watches().pumpAfterNextEntry(this);
+        }
     }
 
     void findFence() {
@@ -90,6 +116,9 @@ final class MergerSubscription extends OutgoingSubscription {
             if (limit <= position.completeStamp()) {
                 if (!answered) {
                     report(position.completeStamp(), List.of(), 0);
+                }
+                if (ready || awaited() > position.completeStamp()) {
+                    shard.watches().pumpAfterNextEntry(this);
                 }
                 return;
             }
@@ -121,22 +150,46 @@ final class MergerSubscription extends OutgoingSubscription {
     private long limit() {
         boolean settled = request.earliestAt() <= shard.closedStamp()
                 || request.partitions().isEmpty();
-        return settled
+        return settled && shard.span().isSettled()
                 ? Math.min(
-                        shard.closedStamp(), Math.min(fence, request.stretch().end()))
+                        Math.min(shard.closedStamp(), shard.span().end()),
+                        Math.min(fence, request.stretch().end()))
                 : Stamps.NONE - 1;
     }
 
     private void read(long limit) {
         reading = true;
+        if (request.earliestAt() <= shard.span().end()) {
+            read(request.partitions(), limit);
+        } else if (toRead != null) {
+            read(toRead, limit);
+        } else {
+            Futures.whenDone(
+                    loop,
+                    shard.watches().passedOverLater(request.partitions(), request.earliestAt()),
+                    passed -> {
+                        toRead = request.partitions().without(passed);
+                        goOnLater();
+                    },
+                    this::end);
+        }
+    }
+
+    private void read(PartitionSet partitions, long limit) {
+        long quiet = quietAfter <= position.completeStamp() ? Math.min(quietThrough, limit) : Stamps.NONE;
         ready = limit < shard.closedStamp();
+        if (!ready) {
+            quietAfter = limit;
+            quietThrough = limit;
+        }
         mostCredit = Math.max(mostCredit, credit());
         int maxBytes = (int) Math.max(Math.min(MIN_READ_BYTES, mostCredit), Math.min(MAX_READ_BYTES, credit()));
-        long start = Math.max(nothingThrough, shard.marks().startAt(request.earliestAt()));
+        TableStamps starts = shard.marks().startsAt(request.earliestAt(), partitions);
+        long start = Math.max(Math.max(quiet, nothingThrough), starts.lowestIn(partitions));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
-        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
+        CompletableFuture<Slice> result = shard.logs().readFrom(starts, partitions, after, limit, maxBytes);
         boolean fromMemory = result.isDone();
-        boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
+        boolean live = shard.closedStamp() - Math.max(quiet, position.stamp()) < LIVE_STAMPS;
         Futures.whenDone(
                 loop,
                 result,

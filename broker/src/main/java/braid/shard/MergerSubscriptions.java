@@ -3,11 +3,14 @@ package braid.shard;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The mergers that read one replica. They are sent away when it cannot tell being idle from being behind. */
@@ -15,9 +18,24 @@ final class MergerSubscriptions {
     /** Long enough for an ordinary election, which is no reason to move. */
     private static final long GRACE_MICROS = 200_000;
 
+    /** Quiet watches take turns at hearing how far the shard has come, so thousands cost no more than a hundred. */
+    private static final int HEARTBEATS_A_STEP = 16;
+
+    private static final int HEARTBEATS_A_SECOND = 128;
+    private static final long STEP_MICROS = 1_000_000L * HEARTBEATS_A_STEP / HEARTBEATS_A_SECOND;
+
+    final PieceCuts cuts;
+
     private final Shard shard;
     private final NodeContext context;
+
+    /** In the order of their turns for a heartbeat. */
     private final Set<MergerSubscription> open = new LinkedHashSet<>();
+
+    /** Those that have news, or wait for a stamp. An entry costs nothing for the others. */
+    private Set<MergerSubscription> due = new LinkedHashSet<>();
+
+    private int recoveriesAtLastPump;
     private Loop.@Nullable Timer grace;
     private long noteVersion = Stamps.NONE;
     private int notedRecoveries;
@@ -25,6 +43,7 @@ final class MergerSubscriptions {
     MergerSubscriptions(Shard shard, NodeContext context) {
         this.shard = shard;
         this.context = context;
+        this.cuts = new PieceCuts(shard.replica(), shard.logs()::watchedBounds, context.peers());
     }
 
     void add(MergerSubscription watch) {
@@ -35,7 +54,13 @@ final class MergerSubscriptions {
 
     void remove(MergerSubscription watch) {
         open.remove(watch);
+        due.remove(watch);
         shard.replica().wantPromptCommits(!open.isEmpty());
+    }
+
+    /** See {@link SuccessorStarts}. */
+    CompletableFuture<PartitionSet> passedOverLater(PartitionSet partitions, long earliestAt) {
+        return new SuccessorStarts(context.catalog(), context.leaders()).passedOverAfter(shard, partitions, earliestAt);
     }
 
     int size() {
@@ -51,20 +76,47 @@ final class MergerSubscriptions {
         return Math.max(notedRecoveries, context.catalog().recoveries().size());
     }
 
+    void pumpAfterNextEntry(MergerSubscription watch) {
+        due.add(watch);
+    }
+
     void pump() {
-        if (!open.isEmpty()) {
-            List.copyOf(open).forEach(MergerSubscription::pump);
+        if (recoveries() != recoveriesAtLastPump) {
+            recoveriesAtLastPump = recoveries();
+            due.addAll(open);
+        }
+        if (!due.isEmpty()) {
+            Set<MergerSubscription> now = due;
+            due = new LinkedHashSet<>();
+            now.forEach(MergerSubscription::pump);
         }
     }
 
-    /** Lets quiet watches learn how far the shard has come. */
+    /** Lets quiet watches learn how far the shard has come. Call it once a second. */
     void heartbeat() {
-        List.copyOf(open).forEach(MergerSubscription::heartbeat);
+        cuts.tellLeader();
+        heartbeat(Math.min(HEARTBEATS_A_SECOND, open.size()));
     }
 
-    void onRegistersChanged() {
+    private void heartbeat(int count) {
+        for (MergerSubscription watch :
+                open.stream().limit(Math.min(count, HEARTBEATS_A_STEP)).toList()) {
+            if (open.remove(watch)) {
+                open.add(watch);
+                watch.heartbeat();
+            }
+        }
+        if (count > HEARTBEATS_A_STEP) {
+            context.loop().schedule(STEP_MICROS, () -> heartbeat(count - HEARTBEATS_A_STEP));
+        }
+    }
+
+    void onRegistersChanged(List<Registers.Register> changed) {
         readNote();
-        open.forEach(MergerSubscription::findFence);
+        IntPredicate concerned = Fences.feedsConcernedBy(changed);
+        if (concerned != null) {
+            open.stream().filter(watch -> watch.isFencedIn(concerned)).forEach(MergerSubscription::findFence);
+        }
     }
 
     void onStatusChanged() {

@@ -19,6 +19,28 @@ record PeerTransport(Peers peers) implements Transport {
     }
 
     @Override
+    public boolean isLagging(int node) {
+        Link link = peers.existingLinkTo(node);
+        return link != null && link.isLagging();
+    }
+
+    @Override
+    public void suspect(int node) {
+        Link link = peers.existingLinkTo(node);
+        if (link != null) {
+            link.suspect();
+        }
+    }
+
+    @Override
+    public void sendExpress(int node, Message message) {
+        Link link = peers.existingLinkTo(node);
+        if (link != null) {
+            link.sendExpress(message);
+        }
+    }
+
+    @Override
     public boolean isGone(int node) {
         return peers.isGone(node);
     }

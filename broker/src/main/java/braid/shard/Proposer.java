@@ -5,10 +5,13 @@ import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.LogPoint;
 import braid.model.PartitionIds;
+import braid.model.StageTrace;
+import braid.model.StageTrace.Stage;
 import braid.model.Stamps;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
@@ -16,11 +19,15 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
 import braid.shard.PendingEntry.Write;
+import braid.wire.ByteReader;
 import braid.wire.MalformedException;
+import braid.wire.NeededVersion;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +57,12 @@ final class Proposer {
     /** By session, the last number that is proposed and not applied. It outlasts a handover that is called off. */
     private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
 
+    /** The entries that are being encoded, oldest first. Each counts on those before it being proposed as they were drafted. */
+    private final ArrayDeque<PendingEntry> drafts = new ArrayDeque<>();
+
+    /** By session, the last number in those. */
     private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
+
     private long pendingTerm;
     private CompletableFuture<Long> nextEntry = new CompletableFuture<>();
     private long gatheredBytes;
@@ -96,6 +108,7 @@ final class Proposer {
     /** Takes a batch for a coming entry, or throws {@code OVERLOADED}. */
     void add(Link sender, Batch batch) {
         Write write = new Write(sender, batch);
+        write.arrivedAt = leading.context.loop().wallMicros();
         LeaderTime now = shard.tenure().now();
         if (LeaderStopwatch.hasPassed(batch.deadline(), now)) {
             leading.answer(
@@ -124,7 +137,7 @@ final class Proposer {
         if (!replica.isLeader()) {
             abandonGathered();
         }
-        if (!entryWanted && gathered.isEmpty()) {
+        if (gathered.isEmpty() && (!entryWanted || !drafts.isEmpty())) {
             return null;
         }
         if (pendingTerm != replica.term()) {
@@ -133,45 +146,58 @@ final class Proposer {
         }
         List<Write> writes = new ArrayList<>(gathered.size());
         LeaderTime now = shard.tenure().now();
+        long wall = leading.context.loop().wallMicros();
+        boolean takesChanges = shard.span().isSettled() && !shard.span().hasEnded();
         int bytes = 0;
         while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
             bytes += weightOf(write.batch);
             writes.add(write);
+            write.gatheredAt = wall;
             // The order is decided here, and others may have passed the batch at the gate.
             write.refusal = LeaderStopwatch.hasPassed(write.batch.deadline(), now)
                     ? LeaderStopwatch.tooLate(shard.id())
                     : LossJudge.refusalOf(write.batch, shard, leading.context.catalog());
-            write.fresh = write.refusal == null && isNext(write.batch);
+            write.fresh = write.refusal == null && takesChanges && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
-        }
-        if (!drafted.isEmpty()) {
-            drafted.clear();
         }
         gatheredBytes -= bytes;
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return new PendingEntry(
+        drafts.add(new PendingEntry(
                 writes,
                 bytes,
                 pendingTerm,
                 leading.tickStamp(),
-                leading.admission(),
-                shard.logs().watchedBounds(),
-                leading.compressFrom(),
-                shard.room().kib());
+                leading.admission(shard),
+                leading.formats.next(shard.watches().cuts.all(), bytes, writes.size()),
+                leading.context.host().calculator(),
+                shard.room().kib()));
+        return drafts.getLast();
     }
 
+    /** Takes the encoded drafts in the order in which they were made. */
     void propose(PendingEntry draft) {
-        if (!replica.isLeader() || replica.term() != draft.term) {
+        if (!draft.equals(drafts.peek())) {
+            return; // Its batches were gathered again.
+        }
+        drafts.remove();
+        boolean leads = replica.isLeader() && replica.term() == draft.term;
+        if (!leads || draft.hasRefusedBatch()) {
+            gatherDraftsAgain();
+        }
+        if (!leads) {
             refuse(draft.writes);
             return;
         }
         if (lowestStamp > shard.dateNote().closeLimit()) {
             refuseEntry(belowCeiling());
+        }
+        if (!draft.writes.isEmpty()) {
+            shard.writeAges().beforeWrite(shard, nextEntry);
         }
         // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
         boolean onlyCloses = draft.writes.isEmpty() && lowestStamp > replica.lastStamp();
@@ -179,16 +205,28 @@ final class Proposer {
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
+                if (drafted.get(write.batch.session()) == write.batch.number()) {
+                    drafted.remove(write.batch.session());
+                }
             }
         }
+        trace(draft, stamp);
         proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
     }
 
-    CompletableFuture<Long> propose(Command command) {
+    CompletableFuture<Long> propose(long lowest, Command command) {
+        if (NeededVersion.of(command) > shard.registers().version()) {
+            return Futures.refused(
+                    ErrorCode.UNAVAILABLE,
+                    "Shard " + shard.id() + " has yet to adopt the cluster version that this needs.");
+        }
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        long index = replica.propose(nextStamp(), Records.encode(Command.class, command));
+        if (Shard.hasChanges(command)) {
+            shard.writeAges().beforeWrite(shard, applied);
+        }
+        long index = replica.propose(Math.max(lowest, nextStamp()), Records.encode(Command.class, command));
         proposed.add(new Proposal(index, replica.term(), List.of(), applied));
         return applied;
     }
@@ -206,9 +244,13 @@ final class Proposer {
         proposed.remove();
         LeaderTime now = shard.tenure().now();
         LogPoint end = LossJudge.endOf(shard);
+        if (!proposal.writes.isEmpty()) {
+            shard.sampler().onSaved(leading.context.loop().wallMicros() - proposal.writes.get(0).arrivedAt);
+        }
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
+            write.fresh &= refusal == null;
             if (write.fresh) {
                 long[] sequences = sequencer.sequencesOf(saved++);
                 answer(
@@ -222,7 +264,8 @@ final class Proposer {
                 pending.remove(batch.session());
             }
         }
-        if (refusal == null) {
+        // Those who only wanted an entry have got one, though the writes that shared it came after the shard's end.
+        if (refusal == null || !proposal.writes.isEmpty()) {
             proposal.applied.complete(entry.stamp());
         } else {
             proposal.applied.completeExceptionally(refusal);
@@ -238,6 +281,29 @@ final class Proposer {
             proposal.applied.completeExceptionally(leading.notLeader(replica.shard()));
         }
         abandonGathered();
+    }
+
+    private void trace(PendingEntry draft, long stamp) {
+        if (StageTrace.samples(stamp)) {
+            StageTrace stages = leading.context.counters().stages();
+            for (Write write : draft.writes) {
+                stages.record(Stage.ARRIVED, stamp, weightOf(write.batch), write.arrivedAt);
+                stages.record(Stage.GATHERED, stamp, weightOf(write.batch), write.gatheredAt);
+            }
+            leading.context.counters().trace(Stage.ENCODED, stamp, draft.bytes);
+        }
+    }
+
+    private void gatherDraftsAgain() {
+        drafted.clear();
+        while (!drafts.isEmpty()) {
+            PendingEntry last = drafts.removeLast();
+            for (int i = last.writes.size() - 1; i >= 0; i--) {
+                gathered.addFirst(last.writes.get(i).again());
+            }
+            gatheredBytes += last.bytes;
+        }
+        leading.flushNow(this);
     }
 
     private boolean isNext(Batch batch) {
@@ -277,6 +343,11 @@ final class Proposer {
         Ack answer = write.refusal != null
                 ? Ack.refusing(batch, write.refusal)
                 : shard.sessions().answerWithoutSaving(batch);
+        if (shard.span().hasEnded()
+                && (answer == null
+                        || (answer.failure() != null && answer.failure().code() == ErrorCode.OUT_OF_ORDER))) {
+            return Ack.refusing(batch, shard.span().moved());
+        }
         return answer != null
                 ? answer
                 : Ack.refusing(
@@ -323,10 +394,23 @@ final class Proposer {
     private Ack withOffsets(Ack ack, Batch batch) {
         Catalog catalog = leading.context.catalog();
         Feed feed = catalog.tables().get(tableOf(batch));
-        return feed != null && feed.tables().get(0).pinned()
-                ? ack.withOffsetBase(
-                        OffsetBases.of(catalog, feed, List.of(shard.id())).at(ack.stamp(), shard.id()))
-                : ack;
+        if (feed == null || !feed.tables().get(0).pinned()) {
+            return ack;
+        }
+        // Partitions differ if they came from different shards, of which some were recovered.
+        boolean mayDiffer = !catalog.recoveries().isEmpty() && shard.span().hasBegunInLog();
+        Map<Long, Long> byPartition = new HashMap<>();
+        long[] bases = new long[mayDiffer ? ack.sequences().length : 1];
+        ChangeFormat change = new ChangeFormat();
+        ByteReader in = batch.changes().reader();
+        for (int i = 0; i < bases.length; i++) {
+            bases[i] = byPartition.computeIfAbsent(
+                    in.readVarint(),
+                    id -> OffsetBases.of(catalog, feed, PartitionIds.partition(id))
+                            .at(ack.stamp(), shard.id()));
+            change.read(in);
+        }
+        return ack.withOffsetBases(bases);
     }
 
     /** A batch of several tables counts as its first change's, which on average is right and costs no walk. */

@@ -1,13 +1,17 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
+import braid.link.Versions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's small replicated map, for what is not a change: fences, groups, and in one shard the catalog. */
@@ -30,10 +34,23 @@ public final class Registers {
     /** All registers of a shard together, so that they fit in a checkpoint. */
     private static final long MAX_BYTES = 6 << 20;
 
-    private final NavigableMap<String, Register> byKey = new TreeMap<>();
-    private long bytes;
+    /** The catalog's checkpoint has nothing else. */
+    public static final long MAX_CATALOG_BYTES = 15 << 20;
 
-    Registers(List<Register> saved) {
+    /** What a register takes besides its key and value. */
+    public static final int OVERHEAD_BYTES = 16;
+
+    private final Map<String, Register> byKey = new HashMap<>();
+
+    /** Apart from the values, so that setting a register again, as every Kafka batch does, searches no tree. */
+    private final NavigableSet<String> keys = new TreeSet<>();
+
+    private final long maxBytes;
+    private long bytes;
+    private int version = Versions.FIRST;
+
+    Registers(int shard, List<Register> saved) {
+        maxBytes = shard == Catalog.SHARD ? MAX_CATALOG_BYTES : MAX_BYTES;
         saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
     }
 
@@ -43,9 +60,20 @@ public final class Registers {
 
     /** Returns the registers whose keys start with a prefix, in order of key. */
     public List<Register> under(String prefix) {
-        return byKey.tailMap(prefix).values().stream()
-                .takeWhile(register -> register.key.startsWith(prefix))
+        return keys.tailSet(prefix).stream()
+                .takeWhile(key -> key.startsWith(prefix))
+                .map(byKey::get)
                 .toList();
+    }
+
+    /** Returns the cluster version that the log has adopted. It changes at one entry on all replicas, so what they must do alike goes by it. */
+    public int version() {
+        return version;
+    }
+
+    /** Returns how much of their room the registers take, from 0 to 1. */
+    public double shareTaken() {
+        return (double) bytes / maxBytes;
     }
 
     /** Returns why puts cannot be applied, or null if they can. */
@@ -59,10 +87,10 @@ public final class Registers {
             }
             growth += sizeOf(put.key, put.value) - (now == null ? 0 : sizeOf(now.key, now.value));
         }
-        if (growth > 0 && bytes + growth > MAX_BYTES) {
+        if (growth > 0 && bytes + growth > maxBytes) {
             return new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "A shard keeps at most " + (MAX_BYTES >> 20)
+                    "A shard keeps at most " + (maxBytes >> 20)
                             + " MiB of records about groups and feeds. Drop some that are not needed.");
         }
         return null;
@@ -89,10 +117,16 @@ public final class Registers {
 
     private void set(Register register) {
         Register old = register.value == null ? byKey.remove(register.key) : byKey.put(register.key, register);
+        if (register.value == null) {
+            keys.remove(register.key);
+        } else if (old == null) {
+            keys.add(register.key);
+            version = Math.max(version, LogVersion.adoptedBy(register.key));
+        }
         bytes += sizeOf(register.key, register.value) - (old == null ? 0 : sizeOf(old.key, old.value));
     }
 
     private static int sizeOf(String key, @Nullable Bytes value) {
-        return value == null ? 0 : key.length() + value.length() + 16;
+        return value == null ? 0 : key.length() + value.length() + OVERHEAD_BYTES;
     }
 }

@@ -1,30 +1,31 @@
 package braid.shard;
 
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.partition.PartitionLogs;
 import braid.shard.Command.Block;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's part of the heap for what grows with the number of its changes, and not with their bytes. It has that much for
- * each of: the index of its open window, that of the last durable one, and its writers' receipts.
+ * each of: the index of its open window, that of the last durable one, its partitions' ends, and its writers' receipts.
  */
 final class ReplicaRoom {
-    private static final int PART_OF_HEAP = 16;
-
-    /** For the indexes of all the node's windows that are on their way to the disk. */
-    private static final int WAITING_PART_OF_HEAP = 8;
 
     private final Shards shards;
     private final PartitionLogs logs;
+    private final NodeMemory.Pool memory;
+    private long counted;
 
     ReplicaRoom(Shards shards, PartitionLogs logs) {
         this.shards = shards;
         this.logs = logs;
+        this.memory = shards.context.host().memory().pool(MemoryUse.WINDOWS);
     }
 
     /** Returns the room on this node, which its blocks impose on all replicas while it leads. */
     int kib() {
-        long bytes = heapBytes() / PART_OF_HEAP / Math.max(1, shards.all().size());
+        long bytes = memory.ceiling() / 4 / Math.max(1, shards.all().size());
         return (int) Math.max(1, bytes >> 10);
     }
 
@@ -35,14 +36,23 @@ final class ReplicaRoom {
 
     /** Returns whether this replica should wait for the disk before it applies more. */
     boolean isAheadOfDisk() {
+        weigh();
         return logs.waitingIndexBytes() > (long) kib() << 10
                 && shards.all().stream()
                                 .mapToLong(shard -> shard.logs().waitingIndexBytes())
                                 .sum()
-                        > heapBytes() / WAITING_PART_OF_HEAP;
+                        > memory.limit() / 2;
     }
 
-    private long heapBytes() {
-        return shards.context.host().heapBytes();
+    /** Tells the budget what the replica holds. */
+    void weigh() {
+        long bytes = logs.heapBytes();
+        memory.add(bytes - counted);
+        counted = bytes;
+    }
+
+    void close() {
+        memory.add(-counted);
+        counted = 0;
     }
 }

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.history.Manifest;
+import braid.host.MemoryUse;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.StageTrace.Stage;
 import braid.model.Stamps;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
@@ -43,10 +45,7 @@ public final class Shard implements StateMachine {
     /** The {@link WriteGate} bounds a node's backlog. These bound that of a shard that is stuck, or has many light writers. */
     private static final long LEAST_BACKLOG_BYTES = 4 << 20;
 
-    private static final int BACKLOG_PART_OF_HEAP = 128;
-
-    /** For the logs that all of a node's replicas have after their checkpoints. */
-    private static final int LOGS_PART_OF_HEAP = 8;
+    private static final int BACKLOG_PART_OF_LOG = 16;
 
     /** The state in a checkpoint. */
     record Saved(
@@ -56,8 +55,8 @@ public final class Shard implements StateMachine {
             LogMarks.@Nullable Saved marks,
             @Nullable EraStart eraStart) {}
 
-    /** The next entry, whose changes are in the logs and whose other effects are still to come. */
-    private record Prepared(@Nullable Command command, Sequencer sequencer) {}
+    /** The next entry, whose changes are in the logs and whose other effects are still to come. Changes after the shard's end are void. */
+    private record Prepared(@Nullable Command command, Sequencer sequencer, boolean isVoid) {}
 
     private final Shards shards;
     private final NodeContext context;
@@ -65,11 +64,15 @@ public final class Shard implements StateMachine {
     private final PartitionLogs logs;
     private final WindowBlocks blocks;
     private final ReplicaRoom room;
+    private final EndLookup lookup;
     private final LeaderStopwatch tenure;
+    private final WriteAges writeAges;
     private final Proposer proposer;
+    private final WriteSampler sampler;
     private final MergerSubscriptions watches;
+    private final ShardSpan span;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
-    private Registers registers = new Registers(List.of());
+    private Registers registers;
     private LogMarks marks = new LogMarks(null);
     private DateNote dateNote = DateNote.NONE;
     private EraStart eraStart = EraStart.NONE;
@@ -93,10 +96,15 @@ public final class Shard implements StateMachine {
         this.shards = shards;
         this.context = shards.context;
         this.replica = replica;
+        this.registers = new Registers(replica.shard(), List.of());
+        this.span = new ShardSpan(replica.shard(), context.catalog());
+        this.sampler = new WriteSampler(context.loop());
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.room = new ReplicaRoom(shards, logs);
+        this.lookup = new EndLookup(replica, logs, context.config().tuning().windowBytes());
         this.tenure = new LeaderStopwatch(context.loop(), replica);
+        this.writeAges = new WriteAges(context, replica);
         this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
     }
@@ -113,6 +121,10 @@ public final class Shard implements StateMachine {
         return tenure;
     }
 
+    public WriteAges writeAges() {
+        return writeAges;
+    }
+
     public PartitionLogs logs() {
         return logs;
     }
@@ -120,6 +132,18 @@ public final class Shard implements StateMachine {
     /** Returns the registers as of the last applied entry. */
     public Registers registers() {
         return registers;
+    }
+
+    public ShardSpan span() {
+        return span;
+    }
+
+    public WriteSampler sampler() {
+        return sampler;
+    }
+
+    public ShardLoad recentLoad() {
+        return sampler.read(id(), context.catalog().tables());
     }
 
     public LogMarks marks() {
@@ -170,7 +194,7 @@ public final class Shard implements StateMachine {
         }
     }
 
-    private static boolean hasChanges(@Nullable Command command) {
+    static boolean hasChanges(@Nullable Command command) {
         return command instanceof Block || command instanceof Append;
     }
 
@@ -199,14 +223,25 @@ public final class Shard implements StateMachine {
 
     /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
     public CompletableFuture<Long> submit(Command command) {
+        return submitFrom(Stamps.NONE, command);
+    }
+
+    /** Does the same at or above a stamp. */
+    CompletableFuture<Long> submitFrom(long stamp, Command command) {
         if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
         if (!replica.isLeader()) {
             return CompletableFuture.failedFuture(shards.leading.notLeader(id()));
         }
+        if (hasChanges(command) && !span.isSettled()) {
+            return CompletableFuture.failedFuture(span.unsettled());
+        }
+        if (hasChanges(command) && span.hasEnded()) {
+            return CompletableFuture.failedFuture(span.moved());
+        }
         BraidException undated = hasChanges(command) ? shards.leading.clock.obstacle(replica) : null;
-        return undated == null ? proposer.propose(command) : CompletableFuture.failedFuture(undated);
+        return undated == null ? proposer.propose(stamp, command) : CompletableFuture.failedFuture(undated);
     }
 
     /** Returns the stamp of a command that is submitted now. It follows the clock, also while the shard is idle. */
@@ -270,7 +305,8 @@ public final class Shard implements StateMachine {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
-        long most = Math.max(LEAST_BACKLOG_BYTES, context.host().heapBytes() / BACKLOG_PART_OF_HEAP);
+        long most = Math.max(
+                LEAST_BACKLOG_BYTES, context.host().memory().pool(MemoryUse.LOG).limit() / BACKLOG_PART_OF_LOG);
         if (replica.unappliedBytes() + proposer.gatheredBytes() > most) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
         }
@@ -303,9 +339,14 @@ public final class Shard implements StateMachine {
     /** Only changes are costly. Any other command takes effect in one step with its stamp. */
     @Override
     public void prepare(Entry entry) {
-        Command command = commandOf(entry);
+        Command logged = commandOf(entry);
+        boolean isVoid = span.hasEndedInLog() && hasChanges(logged);
+        Command command = isVoid ? null : logged;
+        if (!lookup.isReadyFor(command)) {
+            return;
+        }
         Sequencer sequencer = new Sequencer();
-        prepared = new Prepared(command, sequencer);
+        prepared = new Prepared(command, sequencer, isVoid);
         long lastChange = logs.lastStamp();
         if (command instanceof Block block) {
             advanceTo(entry);
@@ -318,28 +359,46 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public @Nullable CompletableFuture<?> obstacle() {
+        return prepared == null ? lookup.fetch() : null;
+    }
+
+    @Override
     public void apply(Entry entry) {
         Command command = requireNonNull(prepared).command;
         Sequencer sequencer = prepared.sequencer;
+        BraidException refusal = prepared.isVoid ? span.moved() : null;
         prepared = null;
         if (!hasChanges(command)) {
             advanceTo(entry);
         }
-        BraidException refusal = null;
+
         if (command instanceof Block block) {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
             if (block.marks() != null) {
                 block.marks().apply(registers, entry.stamp(), sequencer.sequencesOf(0));
             }
+            sampler.onWritten(block.pieces());
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
+                if (watches.size() > 0) {
+                    context.counters()
+                            .trace(Stage.APPLIED, entry.stamp(), entry.payload().length());
+                }
                 long tickStart = context.catalog().dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
-                shards.historyRate.onLiveWait(context.beat().micros() - tickStart);
+                long wait = context.beat().micros() - tickStart;
+                shards.historyRate.onLiveWait(wait);
+                shards.copyRate.onLiveWait(wait);
             }
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
+        } else if (command instanceof Command.Begin begin && !span.hasBegunInLog()) {
+            logs.inherit(EndLookup.inheritedBy(begin));
+            applyPuts(begin.puts());
+        } else if (command instanceof Command.InheritAhead && !span.hasBegunInLog()) {
+            logs.inheritAhead(EndLookup.inheritedBy(command));
         } else if (command instanceof Trim trim) {
-            logs.trim(trim.throughStamp());
+            logs.trim(trim.through());
             marks.onTrimmed(trim);
         } else if (command instanceof MoveStart move) {
             marks.onStartMoved(entry.stamp(), move);
@@ -348,6 +407,7 @@ public final class Shard implements StateMachine {
         if (command != null) {
             writtenSinceSeal = !sealAsked;
         }
+        lookup.onApplied(command);
         long roomBytes = ReplicaRoom.bytesBy(command);
         if (sealAsked || windowBytes >= context.config().tuning().windowBytes() || logs.openIndexBytes() >= roomBytes) {
             sessions.limitReceiptsTo(roomBytes);
@@ -376,6 +436,7 @@ public final class Shard implements StateMachine {
         }
         askToClose();
         watches.onStatusChanged();
+        writeAges.onStatusChanged();
     }
 
     @Override
@@ -385,10 +446,16 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public CompletableFuture<?> fetchNamedFiles() {
+        return shards.fetchNamedFiles(this);
+    }
+
+    @Override
     public void restore(Checkpoint checkpoint) {
         generation++;
         watches.refuseAll();
         logs.restore(load(checkpoint));
+        lookup.takeFlushFrom();
         shards.tell(observer -> observer.onRestored(this));
     }
 
@@ -402,6 +469,7 @@ public final class Shard implements StateMachine {
         }
         watches.refuseAll();
         logs.delete();
+        room.close();
     }
 
     private void advanceTo(Entry entry) {
@@ -465,16 +533,20 @@ public final class Shard implements StateMachine {
 
     private @Nullable BraidException applyUpdate(Update update) {
         BraidException refusal = registers.refusalOf(update.puts());
-        if (refusal != null) {
-            return refusal;
+        if (refusal == null) {
+            applyPuts(update.puts());
         }
-        List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
+        return refusal;
+    }
+
+    private void applyPuts(List<Registers.Put> puts) {
+        List<Registers.Register> changed = registers.apply(closedStamp, puts);
+        span.onRegisters(changed);
         if (changed.size() == 1 && changed.get(0).key().equals(DateNote.KEY)) {
             readDateNote();
         }
-        watches.onRegistersChanged();
+        watches.onRegistersChanged(changed);
         shards.tell(observer -> observer.onRegisters(this, changed));
-        return null;
     }
 
     private void readDateNote() {
@@ -490,8 +562,10 @@ public final class Shard implements StateMachine {
         bytesSinceCheckpoint += windowBytes;
         windowBytes = 0;
         sessions.limitReceipts();
-        CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile);
+        logs.keepEnds(lookup.keptIn(room.kib()));
+        CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile, lookup.takeFlushFrom());
         blocks.clear();
+        var unused = sealed.thenRun(room::weigh);
         if (room.isAheadOfDisk()) {
             replica.pauseApplying(sealed);
         }
@@ -516,8 +590,7 @@ public final class Shard implements StateMachine {
 
     /** The log since the checkpoint is in memory. Where the heap is short, it is no longer than a checkpoint. */
     private long bytesBetweenCheckpoints() {
-        long share = context.host().heapBytes()
-                / LOGS_PART_OF_HEAP
+        long share = context.host().memory().pool(MemoryUse.LOG).limit()
                 / Math.max(1, shards.all().size());
         return Math.min(Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, Math.max(checkpointBytes, share));
     }
@@ -545,7 +618,8 @@ public final class Shard implements StateMachine {
     private Bytes load(Checkpoint checkpoint) {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
         sessions = new ProducerStates(saved.sessions);
-        registers = new Registers(saved.registers);
+        registers = new Registers(replica.shard(), saved.registers);
+        span.load(registers);
         readDateNote();
         marks = new LogMarks(saved.marks);
         eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;

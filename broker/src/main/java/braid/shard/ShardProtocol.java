@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.catalog.Edition;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -15,7 +16,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other's shards. Tags 60 to 79 and 115. */
+/** What nodes ask of each other's shards. Tags 60 to 79, 115 and 874. */
 public final class ShardProtocol implements Vocabulary.Protocol {
     /** No cuts. It is one array, so that equal counts are equal records. */
     private static final long[] WHOLE = {};
@@ -86,6 +87,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(62)
     public record Raise(int shard, long stamp) implements Message {}
 
+    /** Tells a leader the partition ids at which the shares of a follower's mergers begin or end. */
+    @Tag(740)
+    public record CutAt(int shard, long[] bounds) implements Message {}
+
     /** Commits a new entry at or above a stamp, and answers with its stamp. */
     @Tag(63)
     public record Close(int shard, long stamp) implements ToShard<Stamped> {}
@@ -109,13 +114,34 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(380)
     public record LastingEarliest(int shard, PartitionSet partitions, long reader) implements ToShard<GivenUp> {}
 
-    /** Asks up to which stamp changes are trimmed, or may have been passed over by a reader's {@link LastingEarliest}. */
+    /**
+     * Asks up to which stamp changes are trimmed, or may have been passed over by a reader's {@link LastingEarliest} since a stamp.
+     *
+     * @param isExact whether to pay a log entry for the proof that no newer leader has given a later start
+     */
     @Tag(600)
-    public record GivenEarliest(int shard, PartitionSet partitions, long reader) implements ToShard<Stamped> {}
+    public record GivenEarliest(int shard, PartitionSet partitions, long reader, long sinceStamp, boolean isExact)
+            implements ToShard<Stamped> {}
 
-    /** Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size. */
+    /**
+     * Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size.
+     *
+     * @param retainedAfter the changes above this stamp are known to be within retention
+     * @param lastingAfter those above this one stay so for longer than a reader should wait
+     */
     @Tag(381)
-    public record GivenUp(long through, long lapsed) implements Message {}
+    public record GivenUp(long through, long lapsed, long retainedAfter, long lastingAfter) implements Message {}
+
+    /** No change above a stamp is older than so many microseconds. The first was saved under this retention. */
+    public record WriteAge(long after, long micros, long retentionMillis) {}
+
+    /** A replica tells another its {@link WriteAges}. */
+    @Tag(720)
+    public record KnownAges(int shard, List<WriteAge> ages) implements Message {}
+
+    /** Says that the shard has just been closed at or above the stamps of all others. */
+    @Tag(920)
+    public record StampsInStep(int shard) implements ToShard<Stamped> {}
 
     /**
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.
@@ -169,7 +195,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
     @Tag(74)
-    public record FixStart(int shard) implements ToShard<Stamped> {}
+    public record FixStart(int shard, PartitionSet tables) implements ToShard<Stamped> {}
 
     @Tag(79)
     public record ReadClock() implements Request<ClockRead> {}
@@ -209,6 +235,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     @Tag(70)
     public record RegistersRead(List<Registers.Register> registers) implements Message {}
+
+    /** Logs which tables an edition of the catalog has dropped. See {@link DropNotes}. */
+    @Tag(874)
+    public record NoteDrops(int shard, Edition edition, PartitionSet tables) implements ToShard<Stamped> {}
 
     /** Fences streams whose home is this shard, for one proposal. Answers with the highest stamp of their fences. */
     @Tag(71)

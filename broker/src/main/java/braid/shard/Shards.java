@@ -1,12 +1,15 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Piece;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.Words;
 import braid.partition.Storage;
 import braid.peer.NodeContext;
@@ -18,6 +21,7 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Checkpoint;
 import braid.replication.Replica;
 import braid.replication.Replicas;
+import braid.replication.ReplicationProtocol.ExpressMessage;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
@@ -61,6 +65,24 @@ public final class Shards {
 
         /** A checkpoint from another node has replaced the shard's whole state. */
         default void onRestored(Shard shard) {}
+
+        /** The replica has left this node. */
+        default void onRemoved(Shard shard) {}
+
+        /** Returns whether a file that the shard's registers name is not here, or not sound. */
+        default boolean lacksFiles(Shard shard) {
+            return false;
+        }
+
+        /** Copies such files, also those that the log names beyond what is applied. */
+        default CompletableFuture<?> fetchFiles(Shard shard) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        /** Returns whether a lack is more than a new file on its way. */
+        default boolean hasDamage(Shard shard) {
+            return false;
+        }
     }
 
     /** Copies from another node the history that a state of the partition logs refers to. */
@@ -74,6 +96,7 @@ public final class Shards {
     final LeaderRounds leading;
     final WriteRate writeRate;
     final HistoryRate historyRate;
+    final HistoryRate copyRate;
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
@@ -95,6 +118,7 @@ public final class Shards {
                 context::tickMicros,
                 writeRate::bytesPerSecond,
                 context.config().tuning().historyBytesPerSecond());
+        this.copyRate = HistoryRate.ofCopies(context.loop(), context::tickMicros, writeRate::bytesPerSecond);
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.leading = new LeaderRounds(context);
 
@@ -145,6 +169,11 @@ public final class Shards {
         return writeRate.bytesPerSecond();
     }
 
+    /** Returns how fast other replicas may copy this node's history. */
+    public HistoryRate copyRate() {
+        return copyRate;
+    }
+
     public Storage storage() {
         return storage;
     }
@@ -161,10 +190,34 @@ public final class Shards {
         return List.copyOf(byId.values());
     }
 
+    /** Returns whether a replica has checked its history since the start, and has all its files. */
+    public boolean isWhole(Shard shard) {
+        return shard.logs().history().isWhole() && !lacksFiles(shard);
+    }
+
+    /** Returns how many other nodes lead this one's shards of changes. Any that have no leader count as one. */
+    public long otherLeaders() {
+        return byId.values().stream()
+                .filter(shard -> shard.id() != Catalog.SHARD)
+                .mapToInt(shard -> shard.replica().leader())
+                .filter(leader -> leader != context.self())
+                .distinct()
+                .count();
+    }
+
+    public boolean lacksFiles(Shard shard) {
+        return observers.stream().anyMatch(observer -> observer.lacksFiles(shard));
+    }
+
+    /** Returns whether a replica is known to need repair. */
+    public boolean hasDamage(Shard shard) {
+        return shard.logs().history().hasDamage() || observers.stream().anyMatch(observer -> observer.hasDamage(shard));
+    }
+
     /** Returns the shards whose history here is damaged, or has not been checked since the start. */
     public List<Integer> lackingHistory() {
         return byId.values().stream()
-                .filter(shard -> !shard.logs().history().isWhole())
+                .filter(shard -> !isWhole(shard))
                 .map(Shard::id)
                 .toList();
     }
@@ -172,6 +225,13 @@ public final class Shards {
     /** Returns the shards that are {@linkplain Shard#isHeld held} here. */
     public List<Integer> held() {
         return byId.values().stream().filter(Shard::isHeld).map(Shard::id).toList();
+    }
+
+    /** Completes when pieces that were read from files may go to a reader, at the pace that live readers can bear. */
+    public CompletableFuture<Void> paceHistory(List<Piece> pieces) {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        historyPace.admit(pieces, false, () -> due.complete(null));
+        return due;
     }
 
     public void observe(Observer observer) {
@@ -183,6 +243,9 @@ public final class Shards {
         Shard shard = ledOrHeld(id);
         if (shard.isHeld()) {
             throw shard.awaitingRecord();
+        }
+        if (!shard.span().isSettled()) {
+            throw shard.span().unsettled();
         }
         return shard;
     }
@@ -230,9 +293,17 @@ public final class Shards {
 
     /** Throws if a shard that this node leads should not take so many bytes of changes just now. */
     void requireRoom(Shard shard, int bytes) {
+        if (shard.span().hasEnded()) {
+            return; // It only answers.
+        }
         requireDiskSpace(shard, bytes);
         shard.requireRoom();
         leading.dateCheck.requireDated(shard);
+    }
+
+    CompletableFuture<?> fetchNamedFiles(Shard shard) {
+        return CompletableFuture.allOf(
+                observers.stream().map(observer -> observer.fetchFiles(shard)).toArray(CompletableFuture<?>[]::new));
     }
 
     void tell(Consumer<Observer> event) {
@@ -241,6 +312,7 @@ public final class Shards {
 
     void forget(Shard shard) {
         byId.remove(shard.id(), shard);
+        tell(observer -> observer.onRemoved(shard));
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
@@ -274,13 +346,21 @@ public final class Shards {
             replicas.onMessage(link.node(), message);
             leading.clock.onHeard(link.node());
         });
+        dispatcher.on(ExpressMessage.class, (link, message) -> replicas.onMessage(link.node(), message));
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
-        serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
+        dispatcher.on(ShardProtocol.CutAt.class, this::cutAt);
+        serve(
+                Close.class,
+                (shard, close) -> shard.close(close.stamp()).thenApply(closed -> {
+                    shard.span().requireReaching(close.stamp());
+                    return new Stamped(closed);
+                }));
         serve(
                 ReadClosedStamp.class,
                 (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
         serve(Fence.class, Fences::place);
+        serve(ShardProtocol.NoteDrops.class, DropNotes::note);
         serve(
                 UpdateRegisters.class,
                 (shard, update) -> shard.update(update.puts()).thenApply(Stamped::new));
@@ -293,13 +373,26 @@ public final class Shards {
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
-        long start = shard.marks().startAt(count.earliestAt());
-        long stamp = Math.min(Math.max(count.stamp(), start), shard.closedStamp());
+        shard.span().requireReaching(Math.max(1, count.stamp()));
+        TableStamps stamps = shard.marks()
+                .startsAt(count.earliestAt(), count.partitions())
+                .atLeast(count.stamp())
+                .atMost(shard.closedStamp());
+        long stamp = stamps.all();
         return count.cuts().length == 0
-                ? shard.logs().countThrough(count.partitions(), stamp).thenApply(changes -> new Counted(changes, stamp))
+                ? shard.logs()
+                        .countThrough(count.partitions(), stamps)
+                        .thenApply(changes -> new Counted(changes, stamp))
                 : shard.logs()
                         .countThrough(count.partitions(), stamp, count.cuts())
                         .thenApply(sums -> new Counted(Arrays.stream(sums).sum(), stamp, sums));
+    }
+
+    private void cutAt(Link link, ShardProtocol.CutAt request) {
+        Shard shard = byId.get(request.shard());
+        if (shard != null && shard.replica().members().all().contains(link.node())) {
+            shard.watches().cuts.onTold(link.node(), request.bounds());
+        }
     }
 
     private void raise(Link link, Raise raise) {

@@ -3,6 +3,7 @@ package braid.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
+import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -10,6 +11,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.LastChange;
@@ -17,9 +19,11 @@ import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -49,19 +53,36 @@ public final class TrimNotes {
         shards.serve(NoteEmptied.class, this::noteEmptied);
     }
 
-    /** Notes the changes up to a stamp, one feed after the other. A feed whose changes cannot be read is left out. */
-    public CompletableFuture<?> noteThrough(Shard shard, long through) {
-        return forEachFeed(through, (feed, end) -> note(shard, feed, end, false));
+    /**
+     * Notes the changes up to the furthest trim of a feed's tables, one feed after the other. Feeds whose changes cannot be read are
+     * then tried again for as long as the trim waits, since a damaged file is repaired from another replica.
+     */
+    public CompletableFuture<?> noteThrough(Shard shard, TableStamps through, long patienceMicros) {
+        Set<Integer> noted = new HashSet<>();
+        long deadline = context.loop().nowMicros() + patienceMicros;
+        return forEachFeed(through, (feed, end) -> note(shard, feed, end, false).thenRun(() -> noted.add(feed.id())))
+                .thenCompose(triedOnce -> forEachFeed(
+                        through,
+                        (feed, end) -> noted.contains(feed.id())
+                                ? completedFuture(null)
+                                : Futures.retrying(
+                                        context.loop(),
+                                        deadline - context.loop().nowMicros(),
+                                        shard.replica()::isLeader,
+                                        () -> note(shard, feed, end, false))));
     }
 
     /** The same, but it ends once the notes have their place in the log. Full disks save them when the trim has made room. */
-    public CompletableFuture<?> proposeThrough(Shard shard, long through) {
+    public CompletableFuture<?> proposeThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> propose(shard, feed, end, false));
     }
 
-    private CompletableFuture<?> forEachFeed(long through, BiFunction<Feed, Long, CompletableFuture<?>> note) {
+    private CompletableFuture<?> forEachFeed(TableStamps trim, BiFunction<Feed, Long, CompletableFuture<?>> note) {
         CompletableFuture<?> done = completedFuture(null);
         for (Feed feed : context.catalog().feeds()) {
+            long through = feed.tables().stream()
+                    .mapToLong(table -> trim.of(table.id()))
+                    .reduce(trim.all(), Math::max);
             long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
             if (end > Stamps.NONE && end <= through) {
                 done = done.thenCompose(earlier -> note.apply(feed, end).exceptionally(unreadable -> null));
@@ -101,14 +122,16 @@ public final class TrimNotes {
         if (before != null && before.through() >= end) {
             return completedFuture(newest);
         }
-        PartitionSet partitions =
-                feed.partitionsOf(View.WHOLE_FEED, feed.layout()).get(shard.id());
+        PartitionSet partitions = feed.partitionsOf(
+                        View.WHOLE_FEED, feed.layout(), context.catalog().shardMap())
+                .get(shard.id());
         if (partitions == null) {
             return completedFuture(newest);
         }
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
-        return history.withLastTrimmed(partitions, sketch::takeTrimmed)
+        return history.surveyLastTrimmed(partitions, sketch.known, sketch::add)
+                .thenApply(sketch::onTrimmedThrough)
                 .thenCompose(after -> survey(shard, partitions, isEmptied ? end : after, end, sketch))
                 .thenApply(surveyed -> sketch.hasNews || isEmptied
                         ? save(shard, feed, subject, sketch.toNote(recoveries, end))
@@ -167,17 +190,10 @@ public final class TrimNotes {
         }
 
         /**
-         * Takes each partition's last trimmed change for the feed's, and returns the stamp after which history must be read.
+         * Follows each partition's last trimmed change, which is taken for the feed's. History must be read after the last stamp.
          * If a move came before the last of them, it is unknown which streams had the earlier ones.
          */
-        long takeTrimmed(List<Position> trimmed) {
-            long through = known;
-            for (Position last : trimmed) {
-                if (last.stamp() > known) {
-                    add(last);
-                    through = Math.max(through, last.stamp());
-                }
-            }
+        long onTrimmedThrough(long through) {
             Layout layout = feed.layoutAt(through);
             if (through > known && layout.since() > known) {
                 floor = LATER.apply(floor, Position.endOf(layout.since()));

@@ -3,6 +3,8 @@ package braid.shard;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.link.DelayWindow;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -17,10 +19,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,9 @@ final class WriteGate {
         long waiting;
         long lastTurn;
         long entered;
+        /** Whether some of that came from a session that has not been in a heavy account lately. */
+        boolean hasLightSession;
+
         boolean wasHeldBack;
     }
 
@@ -123,11 +128,14 @@ final class WriteGate {
     private final Meter meter;
     private final int lightBytes;
     private final long leastWithoutLight;
-    private final long roomBytes;
+    private final NodeMemory.Pool room;
     private final DelayWindow window;
     private final Map<Source, Account> accounts = new LinkedHashMap<>();
     private final List<Account> backlogged = new ArrayList<>();
     private final Long2ObjectHashMap<Held> heldSessions = new Long2ObjectHashMap<>();
+    /** A heavy writer of two tables counts now as one and now as the other, and must not pass for light. By session, when it was last in a heavy account. */
+    private final Long2LongHashMap heavyAt = new Long2LongHashMap(Long.MIN_VALUE);
+
     private final ArrayDeque<Pass> oldestFirst = new ArrayDeque<>();
     private long underWay;
     private long waiting;
@@ -142,7 +150,7 @@ final class WriteGate {
     static WriteGate of(NodeContext context) {
         int unit = context.config().tuning().windowBytes();
         Tenants tenants = context.counters().tenants();
-        long room = Math.min(context.host().heapBytes() / 8, (long) MOST_UNITS * Limits.VALUE_BYTES);
+        NodeMemory.Pool room = context.host().memory().pool(MemoryUse.QUEUED_WRITES);
         return new WriteGate(context.loop(), context::tickMicros, unit, room, (source, bytes, heldBack) -> {
             Table table = context.catalog().table(source.table);
             tenants.count(Resource.WRITES, Tenant.table(table == null ? "" : table.name()), bytes, heldBack);
@@ -154,15 +162,15 @@ final class WriteGate {
      * Makes a gate.
      *
      * @param unitBytes what is always let in, however slowly it comes out
-     * @param roomBytes what may wait
+     * @param room for what may wait
      */
-    WriteGate(Loop loop, LongSupplier tickMicros, int unitBytes, long roomBytes, Meter meter) {
+    WriteGate(Loop loop, LongSupplier tickMicros, int unitBytes, NodeMemory.Pool room, Meter meter) {
         this.loop = loop;
         this.tickMicros = tickMicros;
         this.meter = meter;
         this.lightBytes = unitBytes / LIGHT_DIVISOR;
         this.leastWithoutLight = (long) UNITS_WITHOUT_LIGHT * unitBytes;
-        this.roomBytes = roomBytes;
+        this.room = room;
         this.window = new DelayWindow(
                 unitBytes,
                 unitBytes,
@@ -175,11 +183,15 @@ final class WriteGate {
         Held held = heldSessions.get(session);
         Account account = held != null ? held.account : accountOf(source);
         Pass pass = new Pass(account, session, bytes, loop.nowMicros());
+        if (!isLight(pass)) {
+            heavyAt.put(session, loop.nowMicros());
+        }
         if (account.queue.isEmpty() && (isLight(pass) || (backlogged.isEmpty() && hasRoom(account)))) {
             enter(pass, waiter, false);
             return;
         }
-        if (!FairShare.admits(account.waiting, roomBytes - waiting)) {
+        if (!FairShare.admits(
+                account.waiting, Math.min(room.limit(), (long) MOST_UNITS * Limits.VALUE_BYTES) - waiting)) {
             account.wasHeldBack = true;
             // Writers that are refused together must not come back together.
             throw new BraidException(
@@ -195,6 +207,7 @@ final class WriteGate {
         account.queue.add(new Waiting(pass, waiter));
         account.waiting += bytes;
         waiting += bytes;
+        room.set(waiting);
         heldSessions.computeIfAbsent(session, key -> new Held(account)).batches++;
         admitSoon();
     }
@@ -243,6 +256,7 @@ final class WriteGate {
         pass.underWay = true;
         pass.account.underWay += pass.bytes;
         pass.account.entered += pass.bytes;
+        pass.account.hasLightSession |= !heavyAt.containsKey(pass.session);
         underWay += pass.bytes;
         oldestFirst.add(pass);
         waiter.enter(pass, hasWaited);
@@ -295,6 +309,7 @@ final class WriteGate {
     private boolean stopWaiting(Pass pass) {
         pass.account.waiting -= pass.bytes;
         waiting -= pass.bytes;
+        room.set(waiting);
         if (--requireNonNull(heldSessions.get(pass.session)).batches == 0) {
             heldSessions.remove(pass.session);
         }
@@ -305,16 +320,20 @@ final class WriteGate {
         while (!oldestFirst.isEmpty() && loop.nowMicros() - oldestFirst.element().since > STUCK_MICROS) {
             release(oldestFirst.element());
         }
-        LongSummaryStatistics written = accounts.values().stream()
+        heavyAt.values().removeIf(at -> loop.nowMicros() - at > REMEMBERED_MICROS);
+        long most = accounts.values().stream()
                 .mapToLong(account -> account.entered)
-                .filter(bytes -> bytes > 0)
-                .summaryStatistics();
-        if (written.getMax() >= lightBytes && written.getMin() <= written.getMax() / TIMES_HEAVIER) {
+                .max()
+                .orElse(0);
+        if (most >= lightBytes
+                && accounts.values().stream()
+                        .anyMatch(account -> account.hasLightSession && account.entered <= most / TIMES_HEAVIER)) {
             tightUntil = loop.nowMicros() + REMEMBERED_MICROS;
         }
         accounts.forEach((source, account) -> {
             meter.count(source, account.entered, account.wasHeldBack);
             account.entered = 0;
+            account.hasLightSession = false;
             account.wasHeldBack = false;
         });
         accounts.values().removeIf(account -> account.underWay == 0 && account.queue.isEmpty());

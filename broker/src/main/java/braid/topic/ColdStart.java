@@ -5,9 +5,11 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command.Append;
+import braid.shard.Inheritance;
+import braid.shard.MoveProtocol.CloseLog;
 import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.wire.Bytes;
@@ -21,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * write. The disks may be a backup. Those parts may then have been acknowledged since, and must not follow newer writes.
  *
  * <p>An intake leaves a register in a shard before it first commits a part for it. The shard's leader fetches the parts
- * of each intake whose register is older than the cold start, and then writes the register again.
+ * of each intake whose register is older than the cold start, and then writes the register again. Successors inherit the
+ * registers, since they get the parts that an ended shard has not saved.
  */
 final class ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
@@ -32,17 +35,48 @@ final class ColdStart {
 
     private static final long PAUSE_MICROS = 50_000;
 
+    /** Says that a register is older than the shard, whatever its stamp. */
+    private static final Bytes INHERITED = Bytes.utf8("inherited");
+
+    /** Passes the registers on, and has a successor catch up that begins after its cold start. */
+    record Senders(NodeContext context) implements Inheritance.Part {
+        @Override
+        public boolean joins(String key) {
+            return key.startsWith(SENDERS);
+        }
+
+        @Override
+        public List<Register> bequest(Shard ended, long from, long to) {
+            return ended.registers().under(SENDERS).stream()
+                    .map(sender -> new Register(sender.key(), Stamps.NONE, INHERITED))
+                    .toList();
+        }
+
+        @Override
+        public Bytes join(String key, List<Bytes> values) {
+            return INHERITED;
+        }
+
+        @Override
+        public void onRegisters(Shard shard, List<Register> changed) {
+            if (shard.replica().isLeader()
+                    && changed.stream().anyMatch(each -> joins(each.key()) && INHERITED.equals(each.value()))) {
+                catchUp(context, shard);
+            }
+        }
+    }
+
     private final NodeContext context;
     private final Shard shard;
     private final long term;
-    private final long deadline;
+    private final long begunAt;
     private int awaited;
 
     private ColdStart(NodeContext context, Shard shard) {
         this.context = context;
         this.shard = shard;
         this.term = shard.replica().term();
-        this.deadline = context.loop().nowMicros() + PATIENCE_MICROS;
+        this.begunAt = context.loop().nowMicros();
     }
 
     /**
@@ -52,14 +86,17 @@ final class ColdStart {
     static CompletableFuture<?> introduce(NodeContext context, int intake, int shard) {
         Put put = new Put(SENDERS + intake, Put.KEEP_FIRST, Bytes.EMPTY);
         return context.leaders()
-                .call(new Close(shard, Stamps.NONE))
+                .call(new CloseLog(shard, Stamps.NONE))
                 .thenCompose(ready -> context.leaders().call(new UpdateRegisters(shard, List.of(put))));
     }
 
     /** To be called when this node begins to lead a shard. */
     static void catchUp(NodeContext context, Shard shard) {
+        long startedAfter = shard.marks().coldStartAfter();
         List<Integer> intakes = shard.registers().under(SENDERS).stream()
-                .filter(sender -> sender.stamp() <= shard.marks().coldStartAfter())
+                .filter(sender -> !shard.span().hasEnded()
+                        && (sender.stamp() <= startedAfter
+                                || (startedAfter != Stamps.NONE && INHERITED.equals(sender.value()))))
                 .map(sender -> Integer.valueOf(sender.key().substring(SENDERS.length())))
                 .toList();
         ColdStart start = new ColdStart(context, shard);
@@ -86,7 +123,10 @@ final class ColdStart {
 
     /** The intake forwards the same parts later, and the shard then takes them for repeats. */
     private CompletableFuture<?> backlogSaved(int intake) {
-        if (context.loop().nowMicros() > deadline) {
+        if (shard.span().hasEnded()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (context.loop().nowMicros() - begunAt > PATIENCE_MICROS) {
             LOG.warn("Shard {} takes writes again, though it has not heard from shard {}", shard.id(), intake);
             return CompletableFuture.completedFuture(null);
         }

@@ -21,7 +21,7 @@ import net.jpountz.xxhash.XXHashFactory;
  * When the oldest hashes make way for new ones, a timestamp still covers their records.
  */
 final class EvictedProducers {
-    private static final String BUCKETS = "next/";
+    static final String BUCKETS = "next/";
     private static final int BUCKET_COUNT = 256;
     private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
@@ -36,6 +36,22 @@ final class EvictedProducers {
     EvictedProducers(Shard shard, String prefix) {
         this.shard = shard;
         this.prefix = prefix;
+    }
+
+    /** Joins the same bucket of several shards. If it then lacks a hash it is full, and so its timestamp counts. */
+    static Bytes join(List<Bytes> stored) {
+        List<Bucket> buckets = stored.stream()
+                .map(value -> Records.decode(Bucket.class, value))
+                .toList();
+        return Records.encode(
+                Bucket.class,
+                new Bucket(
+                        buckets.stream()
+                                .flatMapToLong(bucket -> Arrays.stream(bucket.hashes))
+                                .distinct()
+                                .limit(HASHES_PER_BUCKET)
+                                .toArray(),
+                        buckets.stream().mapToLong(Bucket::latest).max().orElse(0)));
     }
 
     /** Notes a mark, and a timestamp that none of its records exceeds. */

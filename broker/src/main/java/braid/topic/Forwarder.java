@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class Forwarder {
 
         /** When the first batch was first sent. */
         long since;
+
+        /** Whether the shard has ended without the first batch, which has not been sent since. */
+        boolean moved;
     }
 
     private final Loop loop;
@@ -60,9 +64,14 @@ final class Forwarder {
         }
         // A shard forgets a permanent session's answers but not its last number, so that refusal is of a repeat.
         if (ack.failure() != null && ack.failure().code() != ErrorCode.WRITER_FORGOTTEN) {
+            queue.moved = ack.failure().code() == ErrorCode.MOVED;
             sendAfter(
                     queue,
-                    Math.max(MIN_PAUSE_MICROS, ack.failure().toException().retryAfterMillis() * 1000L));
+                    queue.moved
+                            ? STALL_MICROS
+                            : Math.max(
+                                    MIN_PAUSE_MICROS,
+                                    ack.failure().toException().retryAfterMillis() * 1000L));
             return false;
         }
         queue.batches.remove();
@@ -89,6 +98,23 @@ final class Forwarder {
         return shards;
     }
 
+    Set<Integer> shards() {
+        return byShard.keySet();
+    }
+
+    /** Returns a shard's batches if it has ended without them, and otherwise none. */
+    List<Batch> refusedBy(int shard) {
+        Queue queue = byShard.get(shard);
+        return queue != null && queue.moved ? List.copyOf(queue.batches) : List.of();
+    }
+
+    void drop(int shard) {
+        Queue queue = byShard.remove(shard);
+        if (queue != null) {
+            queue.retry.cancel();
+        }
+    }
+
     /** Sends again whatever is under way, since it may have gone to a node that was lost. */
     void resend() {
         byShard.values().forEach(queue -> sendAfter(queue, MIN_PAUSE_MICROS));
@@ -105,6 +131,7 @@ final class Forwarder {
     }
 
     private void send(Queue queue) {
+        queue.moved = false;
         sendAfter(queue, STALL_MICROS);
         proxy.accept(queue.batches.element());
     }

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
 import braid.host.Loop;
+import braid.host.MemoryUse;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Owners;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
@@ -19,8 +23,11 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Confirmations;
+import braid.shard.DropNotes;
 import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
+import braid.shard.MarkedWrites;
+import braid.shard.ProducerMarks;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -32,6 +39,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +53,15 @@ import org.jspecify.annotations.Nullable;
  * session that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
  * finds, and the shards drop the repeats. A batch is therefore saved whole or not at all, even if its producer dies.
  *
+ * <p>While the intake's own shard has all of the cluster's changes, nothing needs forwarding: one entry saves a round's changes
+ * and its marks.
+ *
  * <p>A shard that takes no part for a while is <em>stalled</em>. Rounds that wait only for such shards are <em>set
  * aside</em>, and others pass them. A batch that needs a stalled shard is refused for now, as is any that follows an
  * unsaved one of its producer and partition: a client takes the answer to a batch for that to all earlier ones.
+ *
+ * <p>A shard that has ended may refuse its parts. One entry then takes them out of their rounds, and makes a round of them for
+ * the shards that follow. No other round is made until every ended shard has answered or is stalled, and then so are its successors.
  *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
@@ -105,7 +119,8 @@ final class Intake {
             @Nullable LeaderTime deadline,
             List<Outcome> outcomes,
             BitSet repeats,
-            CompletableFuture<Produced> answer) {}
+            CompletableFuture<Produced> answer)
+            implements RoundFiller.Waiting {}
 
     private static final class OpenRound {
         final List<Submission> unanswered;
@@ -122,6 +137,7 @@ final class Intake {
     private final NodeContext context;
     private final Shard shard;
     private final NewProducers newProducers;
+    private final MarkedWrites ownWrites;
     private final Forwarder forwarder;
     private final Confirmations confirmations;
     private final Pacer pacer;
@@ -131,10 +147,15 @@ final class Intake {
     private final Loop.Timer tidier;
 
     private BitSet stalled = new BitSet();
+
+    /** Those by which the waiting batches' shards were found. */
+    private Owners owners = ShardMap.NONE.now();
+
     private IntakeRegistration introductions;
     private ProducerSequences producers;
     private Head head;
     private long waitingBytes;
+    private long roundMadeAt = Long.MIN_VALUE;
 
     /** The stamp of the head as this leader knows it. A round that it has missed then makes the next one fail. */
     private long headStamp;
@@ -145,12 +166,16 @@ final class Intake {
     /** Whether a shard has numbers from this intake that the intake does not know, so that its own log went back. */
     private boolean behind;
 
+    /** Whether an entry has borne out {@link #headStamp}. One with changes cannot, since its puts are applied whatever they find. */
+    private boolean headIsCurrent;
+
     private boolean committing;
     private boolean closed;
 
-    Intake(NodeContext context, Shard shard, NewProducers newProducers, Consumer<Batch> proxy) {
+    Intake(NodeContext context, Shard shard, MarkedWrites ownWrites, NewProducers newProducers, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
+        this.ownWrites = ownWrites;
         this.forwarder = new Forwarder(context.loop(), proxy);
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
@@ -172,7 +197,10 @@ final class Intake {
         if (bytes > ROUND_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + ROUND_BYTES + " bytes.");
         }
-        if (waitingBytes + bytes > Math.max(WAITING_BYTES, context.host().heapBytes() / 32)) {
+        if (waitingBytes + bytes
+                > Math.max(
+                        WAITING_BYTES,
+                        context.host().memory().pool(MemoryUse.QUEUED_WRITES).limit() / 4)) {
             throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
         }
         LeaderTime now = shard.tenure().now();
@@ -187,6 +215,7 @@ final class Intake {
                 new ArrayList<>(),
                 new BitSet(),
                 new CompletableFuture<>());
+        followMoves();
         batches.forEach(batch -> validate(batch, submission));
         submission.shards.forEach(introductions::begin);
         waiting.add(submission);
@@ -226,6 +255,9 @@ final class Intake {
                 round.unsaved.clear(ack.shard());
             }
             stalled.clear(ack.shard());
+            stallSuccessors();
+            advance();
+        } else if (!forwarder.refusedBy(ack.shard()).isEmpty()) {
             advance();
         }
     }
@@ -235,11 +267,26 @@ final class Intake {
         if (hasLoss() || head.recoveries < recoveries) {
             throw recovering();
         }
+        if (!context.catalog().shardMap().isOpen(target)
+                || storedRounds().stream()
+                        .filter(round -> round.madeAfter() < shard.marks().coldStartAfter())
+                        .flatMapToInt(round -> round.shards().stream())
+                        .filter(earlier -> earlier != target
+                                && (committing || forwarder.shards().contains(earlier)))
+                        .anyMatch(earlier -> successorsOf(earlier).get(target))) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The parts of an ended shard are still to be passed on.");
+        }
         return new Backlog(storedRounds().stream()
                 .filter(round -> round.madeAfter() < shard.marks().coldStartAfter())
                 .flatMap(round -> round.batches().stream())
                 .filter(part -> part.shard() == target)
                 .toList());
+    }
+
+    void onCatalogChanged() {
+        if (owners != context.catalog().shardMap().now()) {
+            advance();
+        }
     }
 
     void resend() {
@@ -258,6 +305,7 @@ final class Intake {
     }
 
     private void load() {
+        headIsCurrent = false;
         Register stored = shard.registers().get(HEAD);
         headStamp = stored == null ? Put.ABSENT : stored.stamp();
         head = readHead();
@@ -343,6 +391,7 @@ final class Intake {
 
     /** Rounds are answered in order, so a repeat is answered only after the round that holds its first copy. */
     private void advance() {
+        followMoves();
         List<Submission> answered = new ArrayList<>();
         for (OpenRound round :
                 open.stream().takeWhile(each -> !hasLoss() && isSettled(each)).toList()) {
@@ -358,13 +407,108 @@ final class Intake {
                 each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
             assessLoss();
-        } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
-            context.loop()
-                    .execute(this::commitRound); // A round can hardly grow, so the tick would only limit the rate.
+        } else if (!committing && !closed) {
+            divideRefused();
+        }
+        if (isRoundDue() && !gainsByTheTick()) {
+            context.loop().execute(this::commitRound);
         } else if (isRoundDue()) {
-            pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
+            pacer.setTick(context.tickMicros(), ownsAllChanges() ? 0 : context.tickMicros() - LEAD_MICROS);
             pacer.request();
         }
+    }
+
+    /** Finds the shards of the waiting batches anew, if any have moved. */
+    private void followMoves() {
+        if (owners == context.catalog().shardMap().now()) {
+            return;
+        }
+        owners = context.catalog().shardMap().now();
+        for (Submission submission : waiting) {
+            submission.shards.clear();
+            submission.outcomes.clear();
+            submission.batches.forEach(batch -> validate(batch, submission));
+            submission.shards.forEach(introductions::begin);
+        }
+        findStalled();
+    }
+
+    /** Returns the shards that have ended, and have not saved all their parts. */
+    private IntStream endedShards() {
+        ShardMap map = context.catalog().shardMap();
+        return forwarder.shards().stream().mapToInt(Integer::intValue).filter(target -> !map.isOpen(target));
+    }
+
+    /** Returns the open shards that have an ended one's slots. All may, if this node's catalog lacks it. */
+    private BitSet successorsOf(int ended) {
+        ShardRange range = context.catalog().shardMap().range(ended);
+        BitSet shards = new BitSet();
+        owners.forEachIn(
+                range == null ? 0 : range.from(),
+                range == null ? Long.MAX_VALUE : range.to(),
+                (next, from, to) -> shards.set(next));
+        return shards;
+    }
+
+    /** The unanswered batches wait for the new round, since any of them may have changes in it or repeat one that has. */
+    private void divideRefused() {
+        BitSet refusers = new BitSet();
+        BitSet targets = new BitSet();
+        endedShards().filter(ended -> !forwarder.refusedBy(ended).isEmpty()).forEach(refusers::set);
+        refusers.stream().forEach(ended -> targets.or(successorsOf(ended)));
+        introductions.begin(targets);
+        // The successors have inherited the introduction to the ended shards.
+        if (refusers.isEmpty()) {
+            return;
+        }
+        long number = Math.max(head.number + 1, FIRST_NUMBER);
+        Splitter splitter = splitterFor(number, 0);
+        refusers.stream().forEach(ended -> {
+            forwarder.refusedBy(ended).forEach(splitter::addRefused);
+            forwarder.drop(ended);
+        });
+        List<Put> puts = new ArrayList<>();
+        List<Round.Origin> origins = new ArrayList<>();
+        List<Submission> submissions = new ArrayList<>();
+        long madeAfter = shard.closedStamp();
+        for (OpenRound round : open) {
+            submissions.addAll(round.unanswered);
+            round.unanswered.clear();
+            if (round.unsaved.intersects(refusers)) {
+                madeAfter = Math.min(madeAfter, round.stored.madeAfter());
+                round.stored.origins().stream()
+                        .filter(origin -> origin.uses(refusers))
+                        .forEach(origin -> origins.add(origin.goingTo(targets)));
+                round.unsaved.andNot(refusers);
+                BitSet others = round.stored.shards();
+                others.andNot(refusers);
+                round.stored = round.stored.onlyFor(others);
+                puts.add(round.stored.toPut());
+            }
+        }
+        findStalled();
+        Round round = new Round(number, roundOf(number, splitter, origins).batches(), madeAfter, origins);
+        puts.add(round.toPut());
+        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(round, submissions));
+    }
+
+    private Splitter splitterFor(long number, long bytes) {
+        return new Splitter(
+                context.catalog(),
+                Batch.permanentSession(shard.id()),
+                number,
+                target -> oldestRoundFor(target, number),
+                bytes);
+    }
+
+    private Round roundOf(long number, Splitter splitter, List<Round.Origin> origins) {
+        return new Round(
+                number,
+                splitter.finish().stream()
+                        .map(part -> withRecoveries(part, head.recoveries))
+                        .toList(),
+                shard.closedStamp(),
+                origins);
     }
 
     /** Returns whether a round waits for no shard but stalled ones. */
@@ -398,6 +542,16 @@ final class Intake {
         long since = context.loop().nowMicros() - STALL_MICROS;
         stalled = forwarder.waitingSince(since);
         stalled.or(introductions.pendingSince(since));
+        stallSuccessors();
+    }
+
+    private void stallSuccessors() {
+        if (stalled.isEmpty()) {
+            return;
+        }
+        for (int ended : endedShards().filter(stalled::get).toArray()) {
+            stalled.or(successorsOf(ended));
+        }
     }
 
     private void onIntroduced() {
@@ -408,8 +562,22 @@ final class Intake {
     private boolean isRoundDue() {
         boolean hasRoom = open.stream().anyMatch(this::isSettled)
                 ? open.stream().allMatch(this::isSettled)
-                : open.size() < OPEN_ROUNDS;
-        return !committing && hasRoom && isReady(waiting.peek()) && !hasLoss();
+                : open.size() < (ownsAllChanges() ? 1 : OPEN_ROUNDS);
+        return !committing
+                && hasRoom
+                && isReady(waiting.peek())
+                && !hasLoss()
+                && endedShards().allMatch(stalled::get);
+    }
+
+    /** A round that can hardly grow does not, nor one that no other shard shares and that has had a tick to gather. */
+    private boolean gainsByTheTick() {
+        return waitingBytes < ROUND_BYTES / 2
+                && (!ownsAllChanges() || context.loop().nowMicros() - context.tickMicros() < roundMadeAt);
+    }
+
+    private boolean ownsAllChanges() {
+        return owners.shards().size() == 1 && owners.shards().contains(shard.id());
     }
 
     private boolean isReady(@Nullable Submission submission) {
@@ -419,6 +587,7 @@ final class Intake {
     }
 
     private void commitRound() {
+        followMoves();
         refuseLate();
         if (!isRoundDue()) {
             return;
@@ -426,35 +595,40 @@ final class Intake {
         List<Put> puts = new ArrayList<>();
         long room = STORED_BYTES - setAside(puts);
         long number = Math.max(head.number + 1, FIRST_NUMBER);
-        Splitter splitter = new Splitter(
-                context.catalog(),
-                Batch.permanentSession(shard.id()),
-                number,
-                target -> oldestRoundFor(target, number),
-                Math.min(waitingBytes, ROUND_BYTES));
-        List<Submission> submissions = new ArrayList<>();
+        Splitter splitter = splitterFor(number, Math.min(waitingBytes, ROUND_BYTES));
+        List<Submission> submissions = RoundFiller.take(waiting, this::isReady);
         long bytes = 0;
-        while (isReady(waiting.peek()) && bytes + waiting.element().bytes <= ROUND_BYTES) {
-            Submission submission = waiting.remove();
+        for (Submission submission : submissions) {
             for (int i = 0; i < submission.batches.size(); i++) {
                 if (submission.outcomes.get(i).refusal() == null) {
                     submission.outcomes.set(i, admit(submission, i, splitter, room));
                 }
             }
-            submissions.add(submission);
+
             bytes += submission.bytes;
         }
         waitingBytes -= bytes;
+        roundMadeAt = context.loop().nowMicros();
 
-        Round round = new Round(
-                number,
-                splitter.finish().stream()
-                        .map(part -> withRecoveries(part, head.recoveries))
-                        .toList(),
-                shard.closedStamp(),
-                splitter.origins());
-        puts.add(round.toPut());
+        Round round = roundOf(number, splitter, splitter.origins());
         producers.takeChanges(puts, uptime());
+        if (ownsAllChanges()
+                && headIsCurrent
+                && open.isEmpty()
+                && !round.batches().isEmpty()
+                && ownWrites.hasRoom((int) bytes)) {
+            int batches =
+                    submissions.stream().mapToInt(each -> each.batches.size()).sum();
+            commit(
+                    all -> ownWrites.save(round.changes(), batches, new ProducerMarks(all, List.of()), () -> !closed),
+                    puts,
+                    round.lastNumber(),
+                    head.recoveries,
+                    submissions,
+                    () -> forward(new Round(number, List.of(), round.madeAfter(), List.of()), submissions));
+            return;
+        }
+        puts.add(round.toPut());
         commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(round, submissions));
     }
 
@@ -504,6 +678,7 @@ final class Intake {
 
     private void validate(ProducerBatch batch, Submission into) {
         try {
+            DropNotes.requireCurrent(batch.table(), shard, context.catalog());
             into.shards.add(Splitter.shardsOf(batch, context.catalog()));
             into.outcomes.add(SAVED);
         } catch (BraidException refusal) {
@@ -545,6 +720,16 @@ final class Intake {
 
     private void commit(
             List<Put> puts, long lastNumber, int recoveries, List<Submission> submissions, Runnable onCommitted) {
+        commit(shard::update, puts, lastNumber, recoveries, submissions, onCommitted);
+    }
+
+    private void commit(
+            Function<List<Put>, CompletableFuture<Long>> entry,
+            List<Put> puts,
+            long lastNumber,
+            int recoveries,
+            List<Submission> submissions,
+            Runnable onCommitted) {
         Head next = new Head(lastNumber, uptime(), recoveries);
         puts.add(new Put(HEAD, headStamp, Records.encode(Head.class, next)));
         finished.forEach(round -> puts.add(new Put(round.key(), Put.ANY, null)));
@@ -552,11 +737,12 @@ final class Intake {
         committing = true;
         Futures.whenDone(
                 context.loop(),
-                closed ? CompletableFuture.failedFuture(moved()) : shard.update(puts),
+                closed ? CompletableFuture.failedFuture(moved()) : entry.apply(puts),
                 stamp -> {
                     committing = false;
                     head = next;
                     headStamp = stamp;
+                    headIsCurrent = true;
                     onCommitted.run();
                     advance();
                 },

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class PinnedIntake {
     static final String PREFIX = "pinned/";
 
-    private static final String HEAD = PREFIX + "head";
+    static final String HEAD = PREFIX + "head";
 
     /** So much may always wait. More may while the node's other pinned intakes leave room. */
     private static final long WAITING_BYTES = 4L * PRODUCE_BYTES;
@@ -56,14 +56,15 @@ final class PinnedIntake {
      * @param uptime for how many microseconds the intake has had a leader
      * @param recoveries how many of the cluster's forced recoveries and restores it has dealt with
      */
-    private record Head(long uptime, int recoveries) {}
+    record Head(long uptime, int recoveries) {}
 
     private record Submission(
             List<ProducerBatch> batches,
             long bytes,
             @Nullable LeaderTime deadline,
             List<Supplier<Outcome>> outcomes,
-            CompletableFuture<Produced> answer) {}
+            CompletableFuture<Produced> answer)
+            implements RoundFiller.Waiting {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -103,6 +104,7 @@ final class PinnedIntake {
     }
 
     CompletableFuture<Produced> submit(List<ProducerBatch> batches, @Nullable LeaderTime deadline) {
+        shard.span().requireReaching(Stamps.NONE);
         long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
         if (bytes > PRODUCE_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
@@ -162,13 +164,14 @@ final class PinnedIntake {
         }
 
         PinnedRound round = new PinnedRound(catalog, shard, known, uptime, expectedBytes);
-        List<Submission> taken = take(PRODUCE_BYTES);
+        List<Submission> taken = RoundFiller.take(waiting, each -> true);
+        taken.forEach(each -> waitingBytes -= each.bytes);
         taken.forEach(each -> each.batches.forEach(batch -> each.outcomes.add(round.admit(batch))));
         ProducerMarks marks = round.finish(List.of(head));
         whenCommitted(
                 marks.starts().isEmpty()
                         ? shard.update(marks.puts())
-                        : writes.save(round.changes(), marks, () -> !closed),
+                        : writes.save(round.changes(), marks.starts().size(), marks, () -> !closed),
                 taken,
                 () -> taken.forEach(each ->
                         answer(each, each.outcomes.stream().map(Supplier::get).toList())));
@@ -179,9 +182,9 @@ final class PinnedIntake {
         if (why.code() == ErrorCode.DISK_FULL) {
             // A batch may be a repeat, and DISK_FULL would tell its producer that it is not saved.
             Outcome unknown = new Outcome(Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())));
-            take(Long.MAX_VALUE).forEach(each -> answer(each, Collections.nCopies(each.batches.size(), unknown)));
+            takeAll().forEach(each -> answer(each, Collections.nCopies(each.batches.size(), unknown)));
         } else if (why.code() != ErrorCode.OVERLOADED) {
-            take(Long.MAX_VALUE).forEach(each -> each.answer.completeExceptionally(why));
+            takeAll().forEach(each -> each.answer.completeExceptionally(why));
         }
         loop.schedule(ROOM_PAUSE_MICROS, this::advance);
     }
@@ -190,7 +193,10 @@ final class PinnedIntake {
     private void whenCommitted(CompletableFuture<Long> entry, List<Submission> submissions, Runnable next) {
         Futures.whenDone(
                 loop,
-                entry,
+                entry.thenApply(stamp -> {
+                    shard.span().requireReaching(stamp); // The successors may lack what a later entry says.
+                    return stamp;
+                }),
                 stamp -> {
                     next.run();
                     loop.execute(this::advance);
@@ -204,20 +210,10 @@ final class PinnedIntake {
     private void fail(List<Submission> inDoubt, BraidException why) {
         producers = null;
         List<Submission> all = new ArrayList<>(inDoubt);
-        all.addAll(take(Long.MAX_VALUE));
-        BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
+        all.addAll(takeAll());
+        BraidException retry =
+                why.code() == ErrorCode.MOVED ? why : new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
         all.forEach(each -> each.answer.completeExceptionally(retry));
-    }
-
-    private List<Submission> take(long mostBytes) {
-        List<Submission> taken = new ArrayList<>();
-        for (long room = mostBytes; !waiting.isEmpty() && waiting.element().bytes <= room; ) {
-            Submission next = waiting.remove();
-            room -= next.bytes;
-            waitingBytes -= next.bytes;
-            taken.add(next);
-        }
-        return taken;
     }
 
     private void answer(Submission submission, List<Outcome> outcomes) {
@@ -235,5 +231,12 @@ final class PinnedIntake {
     private Head readHead() {
         Register stored = shard.registers().get(HEAD);
         return stored == null ? new Head(0, 0) : Records.decode(Head.class, requireNonNull(stored.value()));
+    }
+
+    private List<Submission> takeAll() {
+        List<Submission> all = List.copyOf(waiting);
+        waiting.clear();
+        waitingBytes = 0;
+        return all;
     }
 }

@@ -8,9 +8,11 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.shard.DropNotes;
 import braid.shard.ProducerMarks;
 import braid.shard.ProducerMarks.BatchOffset;
 import braid.shard.ProducerMarks.BatchStart;
@@ -28,7 +30,7 @@ import java.util.function.Supplier;
 /** Gathers what one entry of a {@link PinnedIntake} commits, and afterwards knows each batch's offset. */
 final class PinnedRound {
     /** Put before the key of a producer's mark, this gives that of its last batches' offsets. */
-    private static final String OFFSETS = "offsets/";
+    static final String OFFSETS = "offsets/";
 
     private final Catalog catalog;
     private final Shard shard;
@@ -54,7 +56,7 @@ final class PinnedRound {
     /** Takes a batch if it is its producer's next. Ask for its outcome once the round is committed, and before the next is. */
     Supplier<Outcome> admit(ProducerBatch batch) {
         try {
-            long base = OffsetBases.of(catalog, checkedTableOf(batch), List.of(shard.id()))
+            long base = OffsetBases.of(catalog, checkedTableOf(batch), batch.stream())
                     .last();
             String key = OFFSETS + producers.keyOf(batch);
             if (producers.accept(batch, uptime)) {
@@ -82,6 +84,7 @@ final class PinnedRound {
     }
 
     private Feed checkedTableOf(ProducerBatch batch) {
+        DropNotes.requireCurrent(batch.table(), shard, catalog);
         Feed feed = Splitter.feedOf(batch, catalog);
         Table table = feed.tables().get(0);
         Splitter.check(batch, table, partition -> {
@@ -89,7 +92,12 @@ final class PinnedRound {
                 throw misplaced();
             }
         });
-        if (table.shardOf(batch.stream()) != shard.id()) {
+        ShardRange slots = catalog.shardMap().range(shard.id());
+        if (slots == null) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "This node has not heard that shard " + shard.id() + " has begun.");
+        }
+        if (!slots.contains(table.slotOf(batch.stream()))) {
             throw misplaced();
         }
         return feed;

@@ -1,13 +1,14 @@
 package braid.topic;
 
 import braid.catalog.Catalog;
+import braid.protocol.KafkaProtocol;
 import braid.shard.LossJudge;
 import java.util.random.RandomGenerator;
 
 /**
  * The ids of Kafka producers. An id is all that a producer keeps for Braid, so it says in which history the producer began: it has
  * the {@linkplain LossJudge#tagOf tag} of the last restore or recovery. The rest is random, because anything counted is counted again
- * after a restore.
+ * after a restore. The id of one that {@linkplain KafkaProtocol#usesFirstIntake uses the first intake} is shifted right by a bit.
  */
 final class ProducerIds {
     /** Keeps ids apart from the stamps that release 0.3.0 used as ids. */
@@ -20,17 +21,19 @@ final class ProducerIds {
 
     private ProducerIds() {}
 
-    static long next(RandomGenerator random, Catalog catalog) {
-        return catalog.recoveries().isEmpty()
+    static long next(RandomGenerator random, Catalog catalog, boolean usesFirstIntake) {
+        long id = catalog.recoveries().isEmpty()
                 ? RANDOM | random.nextLong(TAGGED)
                 : RANDOM
                         | TAGGED
                         | ((long) LossJudge.tagOf(catalog) << BITS_BELOW_TAG)
                         | random.nextLong(1L << BITS_BELOW_TAG);
+        return usesFirstIntake ? id >>> 1 : id;
     }
 
     /** Returns how many of the catalog's recoveries came before a producer for certain. */
-    static int recoveriesBefore(long id, Catalog catalog) {
+    static int recoveriesBefore(long producer, Catalog catalog) {
+        long id = KafkaProtocol.usesFirstIntake(producer) ? producer << 1 : producer;
         return id < (RANDOM | TAGGED) ? 0 : LossJudge.recoveriesThroughTag((char) (id >>> BITS_BELOW_TAG), catalog);
     }
 }

@@ -10,8 +10,10 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
 final class ProducerSequences {
-    private static final String MARKS = "mark/";
-    private static final String LOST_CHANGES = "lost/changes";
+    static final String MARKS = "mark/";
+    static final String LOST_CHANGES = "lost/changes";
     private static final String LOST_MARKS = "lost/marks";
 
     /** As many as a producer may have in flight on one connection. */
@@ -60,6 +62,7 @@ final class ProducerSequences {
      *     refused, counting this epoch's
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
      * @param reuses for how many more batches the producer may take a number back without being refused for it
+     * @param precedesLoss whether it was made before the last loss of changes, though its register is newer than that of the loss
      */
     private record Mark(
             long producer,
@@ -73,7 +76,8 @@ final class ProducerSequences {
             @Nullable RecordFingerprints stored,
             int reuses,
             @Nullable Doubt storedDoubt,
-            @Nullable ReusedSequences storedUnanswered) {
+            @Nullable ReusedSequences storedUnanswered,
+            boolean precedesLoss) {
         Mark(
                 long producer,
                 int epoch,
@@ -95,7 +99,8 @@ final class ProducerSequences {
                     traces,
                     0,
                     doubt.batches() > 0 ? doubt : null,
-                    null);
+                    null,
+                    false);
         }
 
         Mark withReuses(int count, ReusedSequences unanswered) {
@@ -111,7 +116,25 @@ final class ProducerSequences {
                     stored,
                     count,
                     storedDoubt,
-                    unanswered.isEmpty() ? null : unanswered);
+                    unanswered.isEmpty() ? null : unanswered,
+                    false);
+        }
+
+        Mark bequeathed(long uptime, boolean isBeforeLoss) {
+            return new Mark(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt - uptime,
+                    fences,
+                    checksums,
+                    0,
+                    stored == null ? null : stored.earlierBy(uptime),
+                    reuses,
+                    storedDoubt,
+                    storedUnanswered == null ? null : storedUnanswered.earlierBy(uptime),
+                    precedesLoss || isBeforeLoss);
         }
 
         ReusedSequences unanswered(long now) {
@@ -158,6 +181,15 @@ final class ProducerSequences {
     /** Sequence numbers have 31 bits, and wrap. */
     static boolean isBefore(int sequence, int other) {
         return (sequence - other) << 1 < 0;
+    }
+
+    /** Returns a mark as a successor of its shard keeps it, whose uptime begins at 0 and whose registers are all of one age. */
+    static Bytes bequeath(Register mark, long uptime, @Nullable Register lostChanges) {
+        return Records.encode(Mark.class, markIn(mark).bequeathed(uptime, isAfter(lostChanges, mark)));
+    }
+
+    static Bytes latestLoss(List<Bytes> losses) {
+        return Collections.max(losses, Comparator.comparingInt(loss -> Records.decode(Loss.class, loss).recoveries));
     }
 
     /** Returns the put after which no earlier mark proves that a batch is saved. */
@@ -298,7 +330,7 @@ final class ProducerSequences {
         if (isAfter(lostMarks, stored)) {
             throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
         }
-        if (isAfter(lostChanges, stored)) {
+        if (mark.precedesLoss || isAfter(lostChanges, stored)) {
             Doubt doubt = mark.fences > 0 ? mark.doubt() : mark.traces().doubt();
             throw fence(key, batch, mark.fences, doubt.including(batch), now);
         }
@@ -360,9 +392,14 @@ final class ProducerSequences {
     }
 
     private static long[] before(ProducerBatch batch, long[] prints) {
-        return Arrays.stream(prints)
-                .filter(print -> isBefore((int) (print >>> 32), batch.sequence()))
-                .toArray();
+        long[] earlier = new long[prints.length];
+        int count = 0;
+        for (long print : prints) {
+            if (isBefore((int) (print >>> 32), batch.sequence())) {
+                earlier[count++] = print;
+            }
+        }
+        return Arrays.copyOf(earlier, count);
     }
 
     private static long[] append(long[] earlier, long last) {
@@ -470,7 +507,7 @@ final class ProducerSequences {
                 break;
             }
             forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000));
-            if (mark.fences == 0 && register.stamp() > lastLoss()) {
+            if (mark.fences == 0 && !mark.precedesLoss && register.stamp() >= lastLoss()) {
                 forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
             }
             puts.add(new Put(register.key(), Put.ANY, null));

@@ -7,7 +7,6 @@ import braid.model.ChangeFormat;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.wire.ByteReader;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * What recognises a producer's saved records when they come again with new numbers. Only batches whose answer it has not
@@ -62,6 +61,10 @@ record RecordFingerprints(
                 excess > 0 ? latest : doubted,
                 lacking + excess,
                 refused);
+    }
+
+    RecordFingerprints earlierBy(long micros) {
+        return new RecordFingerprints(connection, own, earlier, movedAt - micros, latest, untraced, dropped, refused);
     }
 
     /** Returns whether a batch may be one whose trace was dropped. */
@@ -131,8 +134,8 @@ record RecordFingerprints(
     }
 
     private static int[] lastOf(int[] first, int[] second, int most) {
-        return IntStream.concat(Arrays.stream(first), Arrays.stream(second))
-                .skip(Math.max(0, first.length + second.length - most))
-                .toArray();
+        int[] all = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, all, first.length, second.length);
+        return Arrays.copyOfRange(all, Math.max(0, all.length - most), all.length);
     }
 }

@@ -32,8 +32,14 @@ record ReusedSequences(long[] entries) {
                 .toArray());
     }
 
+    ReusedSequences earlierBy(long micros) {
+        return new ReusedSequences(Arrays.stream(entries)
+                .map(entry -> entry - ((micros / SECOND_MICROS) << 32))
+                .toArray());
+    }
+
     boolean includes(int checksum) {
-        return Arrays.stream(entries).anyMatch(entry -> (int) entry == checksum);
+        return !isEmpty() && Arrays.stream(entries).anyMatch(entry -> (int) entry == checksum);
     }
 
     boolean isEmpty() {

@@ -3,6 +3,8 @@ package braid.topic;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,6 +34,10 @@ record Round(long number, List<Batch> batches, long madeAfter, List<Origin> orig
             return producer == batch.producer() && table == batch.table() && stream == batch.stream();
         }
 
+        Origin goingTo(BitSet others) {
+            return new Origin(producer, table, stream, others.stream().toArray());
+        }
+
         boolean uses(BitSet some) {
             return Arrays.stream(shards).anyMatch(some::get);
         }
@@ -57,6 +63,16 @@ record Round(long number, List<Batch> batches, long madeAfter, List<Origin> orig
 
     long bytes() {
         return batches.stream().mapToLong(part -> part.changes().length()).sum();
+    }
+
+    /** Returns the changes of all its batches, in order. */
+    Bytes changes() {
+        if (batches.size() == 1) {
+            return batches.get(0).changes();
+        }
+        ByteWriter all = new ByteWriter((int) bytes());
+        batches.forEach(part -> all.writeRaw(part.changes()));
+        return all.view();
     }
 
     /** Returns what is left of it for some shards. */

@@ -1,11 +1,13 @@
 package braid.topic;
 
 import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Owners;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -13,14 +15,14 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.topic.Round.Origin;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Sorts the changes of one round by shard. A key's own hash places it, whichever partition its producer chose. */
 final class Splitter {
@@ -30,7 +32,8 @@ final class Splitter {
     private final long session;
     private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
-    private final @Nullable ByteWriter[] open;
+    private final Owners owners;
+    private final Int2ObjectHashMap<ByteWriter> open = new Int2ObjectHashMap<>();
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Origin> origins = new ArrayList<>();
@@ -39,9 +42,9 @@ final class Splitter {
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
     Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
-        this.open = new ByteWriter[catalog.shards()];
+        this.owners = catalog.shardMap().now();
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
-        this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
+        this.partBytes = (int) (bytes / Math.max(1, owners.shards().size()) * 3 / 2);
         this.catalog = catalog;
         this.session = session;
         this.lastNumber = lastNumber;
@@ -52,7 +55,8 @@ final class Splitter {
     static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
         Table table = tableOf(batch, catalog);
         BitSet shards = new BitSet();
-        check(batch, table, partition -> shards.set(table.shardOf(partition)));
+        Owners owners = catalog.shardMap().now();
+        check(batch, table, partition -> shards.set(owners.shardOf(table, partition)));
         return shards;
     }
 
@@ -86,20 +90,34 @@ final class Splitter {
         origins.add(Origin.of(batch, shards));
         weight += batch.weight();
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
-            int start = in.position();
             change.read(in);
-            int length = in.position() - start;
-            int partition = table.partitionOf(change);
-            int shard = table.shardOf(partition);
-            ByteWriter out = open[shard];
-            if (out == null || out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
-                end(shard);
-                out = new ByteWriter(partBytes + PARTITION_ID_BYTES + length);
-                open[shard] = out;
-            }
-            out.writeVarint(PartitionIds.of(table.id(), partition));
-            out.writeRaw(in.array(), start, length);
+            add(table, table.partitionOf(change));
         }
+    }
+
+    /** Divides a part that an ended shard has refused. Its changes of a table that no longer exists are left out. */
+    void addRefused(Batch part) {
+        for (ByteReader in = part.changes().reader(); in.hasRemaining(); ) {
+            long id = in.readVarint();
+            change.read(in);
+            Table table = catalog.table(PartitionIds.table(id));
+            if (table != null) {
+                add(table, PartitionIds.partition(id));
+            }
+        }
+    }
+
+    private void add(Table table, int partition) {
+        Bytes encoded = change.encoded();
+        int shard = owners.shardOf(table, partition);
+        ByteWriter out = open.get(shard);
+        if (out == null || out.size() + PARTITION_ID_BYTES + encoded.length() > Limits.BATCH_BYTES) {
+            end(shard);
+            out = new ByteWriter(partBytes + PARTITION_ID_BYTES + encoded.length());
+            open.put(shard, out);
+        }
+        out.writeVarint(PartitionIds.of(table.id(), partition));
+        out.writeRaw(encoded);
     }
 
     long weight() {
@@ -112,12 +130,12 @@ final class Splitter {
 
     /** Returns the batches, with rising numbers. */
     List<Batch> finish() {
-        IntStream.range(0, open.length).forEach(this::end);
+        open.keySet().stream().sorted().forEach(this::end);
         return batches;
     }
 
     private void end(int shard) {
-        ByteWriter changes = open[shard];
+        ByteWriter changes = open.get(shard);
         if (changes != null) {
             // The session is permanent, so no shard can have forgotten it since any stamp.
             batches.add(new Batch(
@@ -138,7 +156,12 @@ final class Splitter {
     /** Returns the own feed of a batch's table. */
     static Feed feedOf(ProducerBatch batch, Catalog catalog) {
         Feed feed = catalog.tables().get(batch.table());
-        if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
+        if (feed == null && DroppedTables.in(catalog).contains(batch.table())) {
+            throw DroppedTables.refusal();
+        }
+        if (feed == null
+                || feed.tables().get(0).mayGain(batch.stream())
+                || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");
         }

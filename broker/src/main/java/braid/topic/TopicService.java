@@ -1,10 +1,14 @@
 package braid.topic;
 
+import braid.catalog.ExpiryResets;
+import braid.host.MemoryUse;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardRange;
 import braid.peer.IsolationCheck;
 import braid.peer.NodeContext;
+import braid.protocol.CompactedProtocol.ReadCompacted;
 import braid.protocol.KafkaChecks.CheckRoom;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.PeekHistory;
@@ -17,6 +21,11 @@ import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.Producer;
+import braid.protocol.TopicAdminProtocol.FindTopicName;
+import braid.protocol.TopicAdminProtocol.MeasurePartitions;
+import braid.protocol.TopicAdminProtocol.ReadResetOnExpiry;
+import braid.protocol.TopicAdminProtocol.ResetOnExpiry;
+import braid.protocol.TopicAdminProtocol.TopicName;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.proxy.Proxy;
@@ -29,6 +38,7 @@ import braid.topic.TopicProtocol.PeekShard;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.topic.TopicProtocol.ReadRoom;
 import braid.topic.TopicProtocol.Submit;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,20 +49,27 @@ public final class TopicService implements Shards.Observer {
     private static final long PINNED_WAITING_BYTES = 16 << 20;
 
     private final NodeContext context;
+    private final Shards shards;
     private final Proxy proxy;
     private final NewProducers newProducers;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
     private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
-    private TopicService(NodeContext context, Proxy proxy) {
+    private TopicService(NodeContext context, Shards shards, Proxy proxy) {
+        this.shards = shards;
         this.context = context;
         this.proxy = proxy;
-        this.newProducers = new NewProducers(context);
+        this.newProducers = new NewProducers(context, shards);
     }
 
     public static void start(NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach) {
-        TopicService topics = new TopicService(context, proxy);
+        TopicService topics = new TopicService(context, shards, proxy);
         shards.observe(topics);
+        shards.observe(new ColdStart.Senders(context));
+        shards.observe(new PinnedInheritance(context.catalog()));
+        context.catalog()
+                .onChange(() -> context.loop()
+                        .execute(() -> List.copyOf(topics.intakes.values()).forEach(Intake::onCatalogChanged)));
         shards.serve(
                 Submit.class,
                 (shard, submit) -> submit.pinned()
@@ -72,6 +89,21 @@ public final class TopicService implements Shards.Observer {
         EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
         context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));
+        context.dispatcher()
+                .serve(ReadCompacted.class, (link, read) -> Offsets.readCompacted(context, eraStarts, read));
+        context.dispatcher()
+                .serve(
+                        FindTopicName.class,
+                        (link, find) -> context.catalog()
+                                .requireFeed(find.feed())
+                                .thenApply(feed -> new TopicName(feed.name())));
+        context.dispatcher()
+                .serve(MeasurePartitions.class, (link, request) -> PartitionMeter.measure(context, shards, request));
+        context.dispatcher()
+                .serve(
+                        ReadResetOnExpiry.class,
+                        (link, read) -> CompletableFuture.completedFuture(new ResetOnExpiry(
+                                ExpiryResets.of(context.catalog(), read.feed()).include(read.group()))));
         StampBarriers lines = new StampBarriers(context);
         context.dispatcher().serve(DrawLine.class, (link, request) -> lines.draw());
         context.dispatcher().serve(PeekHistory.class, (link, peek) -> ReplicaQueries.ofStream(context, peek));
@@ -107,7 +139,9 @@ public final class TopicService implements Shards.Observer {
     }
 
     private Intake intakeOf(Shard shard) {
-        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, newProducers, proxy::submit));
+        return intakes.computeIfAbsent(
+                shard.id(),
+                id -> new Intake(context, shard, new MarkedWrites(shards, shard), newProducers, proxy::submit));
     }
 
     private PinnedIntake pinnedIntakeOf(Shards shards, Shard shard) {
@@ -123,7 +157,9 @@ public final class TopicService implements Shards.Observer {
     }
 
     private long roomOfPinnedIntakes() {
-        return Math.max(PINNED_WAITING_BYTES, context.host().heapBytes() / 32)
+        return Math.max(
+                        PINNED_WAITING_BYTES,
+                        context.host().memory().pool(MemoryUse.QUEUED_WRITES).limit() / 4)
                 - pinnedIntakes.values().stream()
                         .mapToLong(PinnedIntake::waitingBytes)
                         .sum();
@@ -146,7 +182,12 @@ public final class TopicService implements Shards.Observer {
             throw BrokerSearch.notFormed();
         }
         long shard = (long) request.intake() * (request.pinned() ? 1 : KafkaProtocol.sectionSize(shards));
-        if (shard < 0 || shard >= shards) {
+        ShardRange range = context.catalog().shardMap().range(request.intake());
+        if (shard >= 0 && request.pinned() && range == null) {
+            // It may have been retired. Its successors have its producers' marks.
+            throw new BraidException(ErrorCode.MOVED, "Shard " + shard + " has no partitions.");
+        }
+        if (shard < 0 || (!request.pinned() && shard >= shards)) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no intake " + request.intake() + ".");
         }
         return context.leaders().call(new Submit((int) shard, request.pinned(), request.batches(), request.deadline()));

@@ -14,18 +14,28 @@ import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Brings history here from other replicas: only the parts that are missing or damaged, one piece at a time, and for all
+ * Brings history here from other replicas: only the parts that are missing or damaged, a few at a time, and for all
  * of a node's shards together at one {@link CopyPace}.
  */
 final class Copier {
+    /** For all shards together, beside the part that each copy waits for. */
+    private static final int MOST_PARTS_AHEAD = 8;
+
+    /** If a piece takes longer, the link or its source is full, and more requests would only delay other messages. */
+    private static final long QUICK_MICROS = 20_000;
+
     private final NodeContext context;
     private final CopyPace pace;
     private long bytesCopied;
+    private int partsAhead;
+    private boolean isQuick;
 
     Copier(NodeContext context) {
         this.context = context;
@@ -115,29 +125,50 @@ final class Copier {
         }
 
         private CompletableFuture<Void> parts(int node, Outline outline) {
+            Queue<CompletableFuture<Bytes>> ahead = new ArrayDeque<>();
             return (isRepair ? copies.beginRepair(outline) : completedFuture(null))
-                    .thenCompose(begun -> partsFrom(node, outline, 0));
+                    .thenCompose(begun -> partsFrom(node, outline, 0, ahead))
+                    .whenComplete((done, error) -> partsAhead -= ahead.size());
         }
 
-        private CompletableFuture<Void> partsFrom(int node, Outline outline, int part) {
+        /** The queue has this part and the next ones, as far as they have been asked for. */
+        private CompletableFuture<Void> partsFrom(
+                int node, Outline outline, int part, Queue<CompletableFuture<Bytes>> ahead) {
             if (part == outline.parts()) {
                 return completedFuture(null);
             }
+            CompletableFuture<Bytes> asked = ahead.poll();
+            partsAhead -= asked == null ? 0 : 1;
             return copies.has(outline, part)
-                    .thenCompose(here -> here
-                            ? completedFuture(null)
-                            : pieces(node, outline.start(), part, new ByteWriter())
-                                    .thenCompose(bytes -> copies.write(outline, part, bytes)))
-                    .thenCompose(done -> partsFrom(node, outline, part + 1));
+                    .thenCompose(here -> {
+                        if (here) {
+                            return completedFuture(null);
+                        }
+                        CompletableFuture<Bytes> fetched =
+                                asked != null ? asked : pieces(node, outline.start(), part, new ByteWriter());
+                        askAhead(node, outline, part, ahead);
+                        return fetched.thenCompose(bytes -> copies.write(outline, part, bytes));
+                    })
+                    .thenCompose(done -> partsFrom(node, outline, part + 1, ahead));
+        }
+
+        /** Except in a repair, the parts after a missing one are missing too. */
+        private void askAhead(int node, Outline outline, int part, Queue<CompletableFuture<Bytes>> ahead) {
+            while (!isRepair && isQuick && partsAhead < MOST_PARTS_AHEAD && part + ahead.size() + 1 < outline.parts()) {
+                ahead.add(pieces(node, outline.start(), part + ahead.size() + 1, new ByteWriter()));
+                partsAhead++;
+            }
         }
 
         private CompletableFuture<Bytes> pieces(int node, long start, int part, ByteWriter received) {
+            long askedAt = context.loop().nowMicros();
             return context.peers()
                     .call(node, new GetPiece(shard, start, part, received.size()))
                     .thenCompose(piece -> {
                         received.writeRaw(piece.bytes());
                         bytesCopied += piece.bytes().length();
-                        return pace.paidFor(piece.bytes().length(), piece.writtenBytesPerSecond())
+                        isQuick = part > 0 && context.loop().nowMicros() - askedAt < QUICK_MICROS; // A header is small.
+                        return pace.paidFor(piece.micros())
                                 .thenCompose(paid -> piece.last()
                                         ? completedFuture(received.view())
                                         : pieces(node, start, part, received));

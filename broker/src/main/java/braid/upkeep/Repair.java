@@ -34,7 +34,7 @@ final class Repair {
 
     long damagedShards() {
         return shards.all().stream()
-                .filter(shard -> !shard.logs().history().damage().isEmpty())
+                .filter(shard -> shard.logs().history().hasDamage())
                 .count();
     }
 

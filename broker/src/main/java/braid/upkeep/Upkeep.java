@@ -10,6 +10,7 @@ import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.retention.SegmentCleaner;
+import braid.shard.HistoryRate;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.FixStart;
@@ -33,10 +34,12 @@ public final class Upkeep implements Shards.Fetcher {
 
     private final NodeContext context;
     private final Copier copier;
+    private final IndexUpkeep indexes;
 
     public Upkeep(NodeContext context) {
         this.context = context;
         this.copier = new Copier(context);
+        this.indexes = new IndexUpkeep(context.loop(), context.peers(), context.self());
     }
 
     public void start(Shards shards) {
@@ -47,16 +50,20 @@ public final class Upkeep implements Shards.Fetcher {
         Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(Retention.ROUND_MICROS, () -> {
             repair.round();
+            indexes.round(shards);
             scrub.round();
             cleaner.round();
             retention.round();
         });
         shards.serve(
                 Earliest.class,
-                (shard, request) -> shard.logs().earliest(request.partitions()).thenApply(Stamped::new));
+                (shard, request) -> shard.logs()
+                        .earliest(request.partitions())
+                        .thenApply(shard.span()::unlessInherited)
+                        .thenApply(Stamped::new));
         shards.serve(LastingEarliest.class, retention::lastingEarliest);
         shards.serve(GivenEarliest.class, retention::givenEarliest);
-        shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
+        shards.serve(FixStart.class, retention::fixStart);
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
@@ -73,22 +80,25 @@ public final class Upkeep implements Shards.Fetcher {
                         (link, get) -> history(shards, get.shard())
                                 .copies()
                                 .read(get.start(), get.part())
-                                .thenApply(part -> piece(part, get.offset(), shards.writtenBytesPerSecond())));
+                                .thenApply(part -> piece(part, get.offset(), shards.copyRate())));
         context.dispatcher()
                 .serve(
                         GetEndedFiles.class,
                         (link, get) -> CompletableFuture.completedFuture(new EndedFiles(
                                 history(shards, get.shard()).endedFiles(),
                                 shards.storage().clock().millis())));
+        IndexUpkeep.serve(context.dispatcher(), shards, shard -> history(shards, shard));
         context.counters().add("history_copied_bytes_total", copier::bytesCopied);
 
+        context.counters().add("history_rewritten_bytes_total", shards.storage()::bytesRewritten);
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);
     }
 
     @Override
     public CompletableFuture<Void> fetch(Shard shard, Bytes logsState, int fromNode) {
-        return copier.fetch(shard, Manifest.decode(logsState), fromNode);
+        Manifest manifest = Manifest.decode(logsState);
+        return copier.fetch(shard, manifest, fromNode).thenCompose(copied -> indexes.fetch(shard, manifest, fromNode));
     }
 
     private History history(Shards shards, int id) {
@@ -100,9 +110,9 @@ public final class Upkeep implements Shards.Fetcher {
         return shard.logs().history();
     }
 
-    private static Piece piece(Bytes part, int offset, long writtenBytesPerSecond) {
+    private static Piece piece(Bytes part, int offset, HistoryRate rate) {
         int from = Math.max(0, Math.min(offset, part.length()));
         int length = Math.min(PIECE_BYTES, part.length() - from);
-        return new Piece(part.slice(from, length), from + length == part.length(), writtenBytesPerSecond);
+        return new Piece(part.slice(from, length), from + length == part.length(), rate.microsFor(length));
     }
 }

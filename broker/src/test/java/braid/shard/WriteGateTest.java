@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.host.Loop;
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.model.BraidException;
 import braid.shard.WriteGate.Pass;
 import braid.shard.WriteGate.Source;
@@ -27,12 +29,13 @@ class WriteGateTest {
     private final Loop loop = world.host("node").loop();
     private final Map<Source, Long> written = new HashMap<>();
     private final List<Source> heldBack = new ArrayList<>();
-    private final WriteGate gate = new WriteGate(loop, () -> 2_000, MIB, 64L * MIB, (source, bytes, held) -> {
-        written.merge(source, bytes, Long::sum);
-        if (held) {
-            heldBack.add(source);
-        }
-    });
+    private final WriteGate gate = new WriteGate(
+            loop, () -> 2_000, MIB, new NodeMemory(512L * MIB).pool(MemoryUse.QUEUED_WRITES), (source, bytes, held) -> {
+                written.merge(source, bytes, Long::sum);
+                if (held) {
+                    heldBack.add(source);
+                }
+            });
 
     private final long startedAt = loop.nowMicros();
     private long pipeFreeAt = startedAt;
@@ -73,6 +76,21 @@ class WriteGateTest {
         world.runFor(20_000_000);
 
         assertThat(written.get(FLOOD)).isGreaterThan(20_000_000L * BYTES_A_MICRO * 8 / 10);
+    }
+
+    @Test
+    void aFloodThatNowAndThenCountsAsAnotherTableDoesNotNarrowTheGate() {
+        List<Pass> inside = new ArrayList<>();
+        for (int round = 0; round < 50; round++) {
+            gate.offer(round == 0 ? FLOOD : HEALTHY, -1, 2_000, (pass, waited) -> inside.add(pass));
+            IntStream.range(0, 20).forEach(i -> gate.offer(FLOOD, -1, MIB, (pass, waited) -> inside.add(pass)));
+            assertThat(inside).hasSizeGreaterThan(8);
+            while (!inside.isEmpty()) {
+                world.runFor(round == 0 ? 1_000 : 8_000);
+                gate.leave(inside.remove(0), true);
+                world.runFor(1);
+            }
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package braid.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.host.Loop;
+import braid.shard.HistoryRate;
 import braid.testing.World;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,11 +18,15 @@ class CopyPaceTest {
         World world = new World(1);
         Loop loop = world.host("node").loop();
         CopyPace pace = new CopyPace(loop);
+        HistoryRate rate = HistoryRate.ofCopies(loop, () -> 10_000, () -> writeRate);
+        rate.onLiveWait(0);
+        world.runFor(1_000_000);
         long began = loop.nowMicros();
         double seconds = 0;
 
         for (long copied = 0; copied < writeRate * (RETENTION_SECONDS + seconds); copied += PIECE_BYTES) {
-            world.await(pace.paidFor(PIECE_BYTES, writeRate));
+            rate.onLiveWait(loop.nowMicros() - began); // It only grows, which keeps the rate at its lowest.
+            world.await(pace.paidFor(rate.microsFor(PIECE_BYTES)));
             seconds = (loop.nowMicros() - began) / 1e6;
             assertThat(seconds).isLessThan(RETENTION_SECONDS);
         }

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Asks the cluster for its addresses after a node is lost, since it may come back at another. Without this, a client
- * would know no address at all once every node has been replaced in turn. Owned by the loop.
+ * would know no address at all once every node has been replaced in turn. The loss of a node that is not in use goes
+ * unnoticed, so those in use also tell of new addresses unasked. Owned by the loop.
  */
 final class AddressSearch {
     private static final long FIRST_PAUSE_MICROS = 1_000_000;
@@ -25,6 +26,7 @@ final class AddressSearch {
     static void start(Nodes nodes) {
         AddressSearch search = new AddressSearch(nodes);
         nodes.onLost((link, why) -> search.onLost());
+        nodes.dispatcher.onNewAddress(address -> nodes.learn(List.of(address)));
     }
 
     private void onLost() {

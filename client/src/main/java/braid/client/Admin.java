@@ -4,6 +4,8 @@ import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.TableRetention;
+import braid.model.TopicPolicy;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
@@ -17,7 +19,9 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.GroupDoubt;
+import braid.protocol.AdminProtocol.KeptTables;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.ListKeptTables;
 import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.RecordRestore;
@@ -28,13 +32,27 @@ import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
+import braid.protocol.AdminProtocol.SetKeeping;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.CompactedProtocol.ChangePolicy;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
+import braid.protocol.TableProtocol.ChangeRetention;
+import braid.protocol.TableProtocol.DropTable;
+import braid.protocol.TableProtocol.PreviewDrop;
+import braid.protocol.TableProtocol.PreviewRetention;
+import braid.protocol.TableProtocol.ReadRetentions;
+import braid.protocol.TableProtocol.RetentionChange;
+import braid.protocol.TableProtocol.Retentions;
+import braid.protocol.TableProtocol.TableDrop;
+import braid.protocol.TopicAdminProtocol.SetResetOnExpiry;
+import braid.protocol.UpgradeProtocol.UpgradeCluster;
+import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -77,7 +95,13 @@ public final class Admin {
      * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
      */
     public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams))
+        return createTable(name, partitions, delimiter, streams, TableRetention.DEFAULT);
+    }
+
+    /** Does the same for a table with a retention of its own. */
+    public CompletableFuture<Feed> createTable(
+            String name, int partitions, String delimiter, int streams, TableRetention retention) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams, false, retention))
                 .thenApply(Created::feed);
     }
 
@@ -89,8 +113,90 @@ public final class Admin {
      * @param partitions up to 4,096, or {@link #DEFAULT_STREAMS}
      */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true))
+        return createPinnedTable(name, partitions, TableRetention.DEFAULT);
+    }
+
+    /** Does the same for a table with a retention of its own. */
+    public CompletableFuture<Feed> createPinnedTable(String name, int partitions, TableRetention retention) {
+        return createTopic(name, partitions, new TopicPolicy(retention, null, List.of()));
+    }
+
+    /** Does the same with all that a Kafka topic's settings decide. */
+    public CompletableFuture<Feed> createTopic(String name, int partitions, TopicPolicy policy) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true, policy))
                 .thenApply(Created::feed);
+    }
+
+    /** Changes that, also if it removes history or latest values. Fails with {@code CONFLICT} if another change came between. */
+    public CompletableFuture<Void> changeTopic(Feed table, TopicPolicy before, TopicPolicy after) {
+        return once(ticket -> new ChangePolicy(ticket, table.name(), table.identity(), before, after))
+                .thenAccept(done -> {});
+    }
+
+    /**
+     * Has a table keep each key's latest value beyond retention, for {@link Start#snapshot()}. If retention has already removed
+     * some of its changes, snapshots are refused until {@link #declareComplete}.
+     */
+    public CompletableFuture<Void> keepLatest(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, true, false)).thenAccept(done -> {});
+    }
+
+    /** Does the same, and vouches that every key has been written since the changes that retention has removed. */
+    public CompletableFuture<Void> declareComplete(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, true, true)).thenAccept(done -> {});
+    }
+
+    /** Deletes the values that a table has kept beyond retention, and keeps no more. */
+    public CompletableFuture<Void> discardLatest(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, false, false)).thenAccept(done -> {});
+    }
+
+    /** Returns those of some tables that keep their latest values. */
+    public CompletableFuture<List<String>> tablesKeepingLatest(List<String> among) {
+        return client.call(new ListKeptTables(among)).thenApply(KeptTables::tables);
+    }
+
+    /** Returns the retention of each of some tables. */
+    public CompletableFuture<List<TableRetention>> retentionsOf(List<String> tables) {
+        return client.call(new ReadRetentions(tables)).thenApply(Retentions::retentions);
+    }
+
+    /** Says what other values of a {@link TableRetention} would remove. A null leaves one as it is. */
+    public CompletableFuture<RetentionChange> previewRetention(
+            String table, @Nullable Long millis, @Nullable Long bytes) {
+        return client.call(new PreviewRetention(table, millis, bytes));
+    }
+
+    /** Returns the groups that are so far behind that a change would expire them, among those that this client may see. */
+    public CompletableFuture<List<String>> groupsExpiredBy(RetentionChange previewed) {
+        return previewed.changes() == 0 && previewed.uncountedShards().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : unlessShardsAreDown(
+                        TableReaders.behindBy(client, previewed.table(), previewed.safeLagMillis()),
+                        previewed.uncountedShards());
+    }
+
+    /** Makes a previewed change, also one that removes history. Fails with {@code CONFLICT} if another came between. */
+    public CompletableFuture<Void> changeRetention(RetentionChange previewed) {
+        return once(ticket -> new ChangeRetention(
+                        ticket, previewed.table(), previewed.identity(), previewed.before(), previewed.after()))
+                .thenAccept(done -> {});
+    }
+
+    /** Says what {@link #dropTable} would remove. Both fail with {@code CONFLICT} while another feed has the table. */
+    public CompletableFuture<TableDrop> previewDropTable(String table) {
+        return client.call(new PreviewDrop(table));
+    }
+
+    /** Returns the groups that read a table which is to be dropped, among those that this client may see. */
+    public CompletableFuture<List<String>> groupsStoppedBy(TableDrop previewed) {
+        return unlessShardsAreDown(TableReaders.of(client, Set.of(previewed.table())), previewed.uncountedShards());
+    }
+
+    /** Drops the previewed table with all its changes, and never a later one of its name. Its readers and writers get an error. */
+    public CompletableFuture<Void> dropTable(TableDrop previewed) {
+        return callIfWanted(new DropTable(previewed.table(), previewed.identity()))
+                .thenAccept(done -> {});
     }
 
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
@@ -115,6 +221,16 @@ public final class Admin {
                 .thenAccept(done -> {});
     }
 
+    /**
+     * Lets a topic's Kafka consumers skip expired records as their own settings say, which is Kafka's way, or has them fail, which is the default.
+     *
+     * @param group only the consumers of this group, or if empty, all
+     */
+    public CompletableFuture<Void> resetOnExpiry(String topic, String group, boolean resets) {
+        return once(ticket -> new SetResetOnExpiry(ticket, topic, group, resets))
+                .thenAccept(done -> {});
+    }
+
     /** Moves partitions between a feed's streams, changes their number, or evens out their load. */
     public CompletableFuture<Reshaped> reshape(String feed, Shape shape) {
         return reshape(feed, shape, client.deadlineMicros());
@@ -136,6 +252,22 @@ public final class Admin {
     public CompletableFuture<Founded> initCluster() {
         return CompletableFuture.supplyAsync(() -> client.loop().random().nextLong(), client.loop())
                 .thenCompose(ticket -> client.call(new InitCluster(ticket)));
+    }
+
+    /**
+     * Raises the cluster to the newest version of its nodes, after which none can go back to an earlier release. Fails with
+     * {@code CONFLICT} unless every node is up and speaks that version.
+     */
+    public CompletableFuture<Upgraded> upgradeCluster() {
+        return previewUpgrade()
+                .thenCompose(change -> change.from() == change.to()
+                        ? CompletableFuture.completedFuture(change)
+                        : callIfWanted(new UpgradeCluster(change.to(), false)).thenApply(done -> change));
+    }
+
+    /** Answers or fails as {@link #upgradeCluster} would, and changes nothing. */
+    public CompletableFuture<Upgraded> previewUpgrade() {
+        return client.call(new UpgradeCluster(0, true));
     }
 
     /** Asks every node how it is. Works while the catalog has no majority. */
@@ -258,5 +390,11 @@ public final class Admin {
 
     private static @Nullable Long millisOf(@Nullable Duration duration) {
         return duration == null ? null : TimeUnit.MILLISECONDS.convert(duration);
+    }
+
+    /** Groups cannot be listed while a shard is down, which must not keep an operator from freeing the disks of the others. */
+    private static CompletableFuture<List<String>> unlessShardsAreDown(
+            CompletableFuture<List<String>> groups, List<Integer> down) {
+        return down.isEmpty() ? groups : groups.exceptionally(unlisted -> List.of());
     }
 }

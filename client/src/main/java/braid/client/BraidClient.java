@@ -6,12 +6,15 @@ import braid.host.Loop;
 import braid.host.Network;
 import braid.host.real.NettyLoop;
 import braid.host.tls.Credentials;
+import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.FindOmitted;
+import braid.protocol.ReadProtocol.Omitted;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +99,17 @@ public final class BraidClient implements AutoCloseable {
     /** Opens a reader without waiting. */
     public CompletableFuture<Reader> openReader(ReadOptions options) {
         return handOver(gate.submit(new ReaderOpener(gate, switchboard, options)::openReader));
+    }
+
+    /** Asks whether retention has removed changes that are older than those of a reader which began at {@link Start#earliest()}. */
+    public CompletableFuture<Omitted> omittedBy(Reader reader) {
+        return Futures.all(reader.start().stream()
+                        .filter(start ->
+                                start.position().stamp() > 0 || start.lineage().earliestAt() > 0)
+                        .map(start -> call(new FindOmitted(reader.feed().id(), start)))
+                        .toList())
+                .thenApply(streams ->
+                        streams.stream().filter(Omitted::any).findFirst().orElse(new Omitted(false, false)));
     }
 
     /** Joins a group, and waits until it has. */

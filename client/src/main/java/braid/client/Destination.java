@@ -65,7 +65,7 @@ final class Destination {
         if (lost) {
             loss = new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "The table '%s' that this writer knew was lost in a restore or a forced recovery. Later writes look the name up again."
+                    "The table '%s' that this writer knew was dropped, or lost in a restore or a forced recovery. Later writes look the name up again."
                             .formatted(table.name()));
             onLost.accept(this);
         }

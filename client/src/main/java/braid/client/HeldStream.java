@@ -75,7 +75,9 @@ final class HeldStream {
     }
 
     boolean isDeliveredThrough(long stamp) {
-        return delivered != null && delivered.position().completeStamp() >= stamp;
+        return delivered != null
+                && !delivered.isInSnapshot()
+                && delivered.position().completeStamp() >= stamp;
     }
 
     Report report() {

@@ -31,6 +31,12 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    /** Only a load shows whether a link that has jammed is still narrow, and that trial costs a wait. */
+    private static final long JAMMED_MICROS = 60_000_000;
+
+    /** Clients come to a node one by one, so that it has compiled its code before it has them all. */
+    private static final long RETURNS_SPREAD_MICROS = 2_000_000;
+
     /** How long nodes that are silent may still turn out to be this cluster's, once another has been met. */
     private static final long FOREIGN_MICROS = 30_000_000;
 
@@ -40,8 +46,13 @@ final class Nodes {
 
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
+        long returnFrom = Long.MIN_VALUE;
         boolean lost;
         boolean foreign;
+
+        boolean isFit() {
+            return link != null && link.wantsWork() && !link.isLagging();
+        }
 
         boolean answers() {
             return link != null && link.answers();
@@ -114,6 +125,30 @@ final class Nodes {
     /** Returns whether a node answers. If not, dials it for the next time. */
     boolean probe(String address) {
         return connect(contact(address), address).answers();
+    }
+
+    /** Returns whether a node that was left seems to be as good as the one in use. */
+    boolean isWorthReturningTo(String address, String inUse) {
+        Contact contact = contact(address);
+        if (loop.nowMicros() < contact.returnFrom || !probe(address)) {
+            return false;
+        }
+        if (contact.isFit() || !contact(inUse).isFit()) {
+            return true;
+        }
+        contact.returnFrom = loop.nowMicros() + loop.random().nextLong(RETURNS_SPREAD_MICROS);
+        return false;
+    }
+
+    /** Lets nothing return to a link's node for a while, since its way out may be narrow. */
+    void stayAwayFrom(Link link) {
+        contacts.values().stream()
+                .filter(contact -> contact.link == link)
+                .forEach(contact -> contact.returnFrom = loop.nowMicros() + JAMMED_MICROS);
+    }
+
+    boolean answers(String address) {
+        return contact(address).answers();
     }
 
     boolean isDoubted(String address) {
@@ -278,6 +313,9 @@ final class Nodes {
 
     private void lose(Contact contact, Link link, BraidException reason) {
         contact.lost = !isUnused(contact) || link.remote() == null || link.isDoubted();
+        if (link.isJammed()) {
+            stayAwayFrom(link);
+        }
         if (contact.lost) {
             contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
         }

@@ -151,7 +151,7 @@ final class ReaderOpener {
     }
 
     private BraidException missing(Feed feed, int stream) {
-        int streams = options.readsFirstLayout() ? feed.layouts().get(0).streams() : feed.streams();
+        int streams = options.readsFirstLayout() ? feed.topicLayout().streams() : feed.streams();
         String remedy = stream >= 0
                 ? "Its streams are 0 to " + (streams - 1) + "."
                 : feed.isTable()

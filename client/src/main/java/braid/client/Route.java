@@ -78,6 +78,10 @@ final class Route {
         return nodes.link(address);
     }
 
+    boolean leadsTo(Link link) {
+        return link.isDialledAt(address);
+    }
+
     boolean hasAlternative() {
         return (pinned ? preferred.size() : nodes.count()) > 1;
     }
@@ -116,7 +120,9 @@ final class Route {
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
     boolean tryReturn() {
         String first = firstChoice();
-        if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || !nodes.probe(first)) {
+        if (address.equals(first)
+                || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS
+                || !nodes.isWorthReturningTo(first, address)) {
             return false;
         }
         address = first;
@@ -130,6 +136,22 @@ final class Route {
                     .filter(next -> !nodes.isShunned(next))
                     .limit(DIALLED_AHEAD)
                     .forEach(nodes::probe);
+            nodes.loop.schedule(PAUSE_STEP_MICROS, () -> leaveIfOvertaken(tried));
+        }
+    }
+
+    /** A node that was dialled later, and has answered first, is the better guess. */
+    private void leaveIfOvertaken(String tried) {
+        if (!address.equals(tried) || !nodes.isDialling(tried) || nodes.isDoubted(tried)) {
+            return;
+        }
+        if (others().stream()
+                .filter(next -> !nodes.isShunned(next))
+                .limit(DIALLED_AHEAD)
+                .anyMatch(nodes::answers)) {
+            nodes.link(tried).doubtGreeting();
+        } else {
+            nodes.loop.schedule(PAUSE_STEP_MICROS, () -> leaveIfOvertaken(tried));
         }
     }
 

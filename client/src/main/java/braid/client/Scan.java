@@ -42,7 +42,9 @@ public final class Scan {
     }
 
     void setDates(Dates latest) {
-        dates = latest;
+        if (!dates.equals(latest)) { // A volatile write for each page would cost more.
+            dates = latest;
+        }
     }
 
     Cursor cursorAt(int ofStream, Position position, Lineage ofHistory) {
@@ -98,6 +100,11 @@ public final class Scan {
                 ? Dates.leadAt(datesOfPage.shifts(), stamp())
                 : datesOfPage.leadAt(table().shardOf(partition()), stamp());
         return Stamps.toMillis(stamp()) - lead;
+    }
+
+    /** Returns whether this is a row of a snapshot. Its stamp and its time are then the snapshot's. */
+    public boolean isInSnapshot() {
+        return lineage.isInSnapshot();
     }
 
     /** Returns a cursor that resumes right after this change. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where {@link Groups#seek} moves a group, and which of its streams. */
 public final class SeekOptions {
-    /** Null if the target is an offset. */
+    /** Null if the target is an offset, or the place in another feed. */
     final @Nullable Start start;
 
     final long offset;
@@ -16,6 +16,9 @@ public final class SeekOptions {
 
     @Nullable
     String feed;
+
+    @Nullable
+    String formerFeed;
 
     private SeekOptions(@Nullable Start start, long offset) {
         this.start = start;
@@ -34,6 +37,16 @@ public final class SeekOptions {
     public static SeekOptions toOffset(long offset) {
         require(offset >= 0, "An offset cannot be negative.");
         return new SeekOptions(null, offset);
+    }
+
+    /**
+     * Gives a Kafka group, in a {@link #feed} over the same tables, the place that it has in this one. If the new feed's streams are not a
+     * multiple of this one's, the group may get some records again.
+     */
+    public static SeekOptions asIn(String formerFeed) {
+        SeekOptions options = new SeekOptions(null, -1);
+        options.formerFeed = formerFeed;
+        return options;
     }
 
     /** Moves only this stream, which for a Kafka group is a partition of its topic. */

@@ -40,6 +40,7 @@ final class SeekPlanner {
     private final long offset;
     private final @Nullable Integer stream;
     private final @Nullable String feedName;
+    private final @Nullable String formerFeed;
     private final List<Cursor> cursors;
     private final boolean preview;
 
@@ -50,11 +51,15 @@ final class SeekPlanner {
         this.offset = options.offset;
         this.stream = options.stream;
         this.feedName = options.feed;
+        this.formerFeed = options.formerFeed;
         this.cursors = start == null ? List.of() : start.cursors;
         this.preview = preview;
     }
 
     CompletableFuture<SeekGroup> plan() {
+        if (formerFeed != null) {
+            return planTransfer(formerFeed);
+        }
         require(start == null || cursors.isEmpty() == start.hasFallback(), "Give either cursors or one other start.");
         if (cursors.stream().anyMatch(cursor -> cursor.stream() < View.WHOLE_FEED)) {
             throw new BraidException(
@@ -65,6 +70,9 @@ final class SeekPlanner {
         require(
                 cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
                 "With several cursors, each must be of its own stream, and no stream may be named.");
+        require(
+                start == null || !start.isSnapshot() || group.kind() != Kind.KAFKA,
+                "A Kafka group has offsets, and no offset stands for a snapshot. Read it with the library or over HTTP.");
         return group.kind() == Kind.KAFKA ? topicsToMove().thenCompose(this::planOffsets) : planCheckpoints();
     }
 
@@ -133,20 +141,35 @@ final class SeekPlanner {
         return Futures.all(topics.stream()
                         .map(topic -> client.call(new Describe(topic)).thenCompose(this::offsetsIn))
                         .toList())
-                .thenApply(byTopic -> new SeekGroup(
-                        group.name(),
-                        0,
-                        null,
-                        List.of(),
-                        byTopic.stream().flatMap(List::stream).toList(),
-                        cursors,
-                        preview,
-                        GroupTicket.NONE));
+                .thenApply(byTopic ->
+                        request(byTopic.stream().flatMap(List::stream).toList()));
+    }
+
+    private CompletableFuture<SeekGroup> planTransfer(String from) {
+        require(group.kind() == Kind.KAFKA, "Only a Kafka group changes its feed. Others follow 'braid feed resize'.");
+        if (feedName == null || feedName.equals(from)) {
+            return Futures.refused(ErrorCode.INVALID_ARGUMENT, "Name the feed in which the group is to go on.");
+        }
+        return client.describe(from)
+                .thenCombine(
+                        client.describe(feedName),
+                        (former, next) -> new PlaceTransfer(
+                                client,
+                                former,
+                                next,
+                                streamsAmong(next, next.topicLayout().streams())))
+                .thenCompose(transfer -> client.call(new ReadKafkaGroup(group.name()))
+                        .thenCompose(record -> transfer.offsetsFor(record.offsets())))
+                .thenApply(this::request);
+    }
+
+    private SeekGroup request(List<KafkaOffset> offsets) {
+        return new SeekGroup(group.name(), 0, null, List.of(), offsets, cursors, preview, GroupTicket.NONE);
     }
 
     private CompletableFuture<List<KafkaOffset>> offsetsIn(Described described) {
         Feed feed = described.feed();
-        List<Integer> partitions = streamsAmong(feed, feed.layouts().get(0).streams());
+        List<Integer> partitions = streamsAmong(feed, feed.topicLayout().streams());
         if (cursors.isEmpty()) {
             return Futures.all(partitions.stream()
                     .map(partition -> offsetIn(described, partition).thenApply(found -> offset(feed, partition, found)))
@@ -156,9 +179,11 @@ final class SeekPlanner {
             require(
                     cursor.stream() < 0
                             || cursor.firstLayout()
-                            || feed.layoutAt(cursor.position().stamp())
-                                    .equals(feed.layouts().get(0)),
-                    "The streams of '%s' have moved, and its Kafka partitions have not. Give an offset, or a cursor of the whole feed.",
+                            || (feed.layoutAt(cursor.position().stamp())
+                                            .equals(feed.layouts().get(0))
+                                    && feed.layouts().get(0).streams()
+                                            == feed.topicLayout().streams()),
+                    "The streams of '%s' have moved, or its topic has grown. Give an offset, or a cursor of the whole feed.",
                     feed.name());
         }
         return Futures.all(cursorsFor(feed, partitions).stream()

@@ -52,6 +52,14 @@ public final class Start {
     }
 
     /**
+     * Starts with the tables as they are now: a put for each key that has a value. Then comes a batch that {@linkplain
+     * Batch#endsSnapshot() ends the snapshot}, and every later change. It is a {@code CONFLICT} unless all tables {@linkplain Admin#keepLatest keep their latest values}.
+     */
+    public static Start snapshot() {
+        return new Start(List.of(), Edge.SNAPSHOT, NO_STAMP);
+    }
+
+    /**
      * Starts with the changes saved at this time or later, by the nodes' clocks. A time in the future is a {@code CONFLICT} if
      * they have shown it before they were set back.
      */
@@ -86,6 +94,10 @@ public final class Start {
         return edge == Edge.EARLIEST;
     }
 
+    boolean isSnapshot() {
+        return edge == Edge.SNAPSHOT;
+    }
+
     boolean isEdge() {
         return edge != null;
     }
@@ -107,7 +119,9 @@ public final class Start {
     }
 
     Start forAllStreams() {
-        require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
+        require(
+                cursors.isEmpty(),
+                "A group starts at one point for all its streams: earliest, latest, snapshot or a time.");
         return this;
     }
 
@@ -125,14 +139,14 @@ public final class Start {
 
     /**
      * Does the same for a new group. One that may be a lost group made anew starts before all that it can have left
-     * unprocessed, and so expires if any of that is gone. At {@code earliest} that is the feed's first change.
+     * unprocessed, and so expires if any of that is gone. At {@code earliest} that is the feed's first change. A snapshot leaves out nothing.
      */
     CompletableFuture<Located> locateForGroup(
             Described described,
             Loop clock,
             Function<Edge, CompletableFuture<Located>> locator,
             Supplier<CompletableFuture<GroupTicket>> tickets) {
-        if (edge == null) {
+        if (edge == null || isSnapshot()) {
             return locate(described, clock, locator);
         }
         return tickets.get()

@@ -35,6 +35,7 @@ final class Subscription {
     private int credit;
 
     private boolean served;
+    private boolean turnedAway;
     private boolean stopped;
 
     Subscription(SubscriptionSet intake, PageRouter switchboard, View view, Cursor after, long epoch) {
@@ -98,7 +99,10 @@ final class Subscription {
     void onPage(Page page, Dates dates) {
         intake.scan.setDates(dates);
         credit -= page.weight();
-        intake.obstacles.remove(this);
+        if (turnedAway) {
+            turnedAway = false;
+            intake.obstacles.remove(this);
+        }
         if (position.isBefore(page.from())) {
             String why = "A node skipped part of stream %d, from %s to %s. Nothing after the gap was delivered.";
             intake.fail(new BraidException(ErrorCode.INTERNAL, why.formatted(stream(), position, page.from())));
@@ -116,7 +120,8 @@ final class Subscription {
                 topUp();
             }
         }
-        if (position.completeStamp() >= intake.lastStamp) {
+        // A new group's snapshot is taken after its worker has found where "now" is.
+        if (position.completeStamp() >= intake.lastStamp && !lineage.isInSnapshot()) {
             stop();
             intake.onStreamComplete();
         }
@@ -127,6 +132,7 @@ final class Subscription {
     }
 
     void onEnded(BraidException why) {
+        turnedAway = true;
         // What a node has answered says more than that the next one is down.
         if ((link != null && link.answers()) || !intake.obstacles.containsKey(this)) {
             intake.obstacles.put(this, why);
@@ -156,9 +162,16 @@ final class Subscription {
 
     private void deliver(Page page) {
         Position before = position;
+        boolean wasInSnapshot = lineage.isInSnapshot();
         lineage = page.lineageFor(before, lineage);
         position = page.to();
-        slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page));
+        slot.add(new Batch(
+                intake.scan,
+                stream(),
+                epoch,
+                before,
+                page.changes() == 0 ? page.with(lineage) : page,
+                wasInSnapshot && !lineage.isInSnapshot()));
         if (page.handOff() != null) {
             // This one waits behind the hand-off, and gives the cursor that has passed it.
             lineage = page.past(lineage);

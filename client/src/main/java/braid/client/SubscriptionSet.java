@@ -99,8 +99,10 @@ final class SubscriptionSet {
                     findRelays(leaving),
                     found -> found.relays().stream()
                             .filter(relay -> !relay.addresses().isEmpty())
-                            .forEach(relay ->
-                                    servedBy(relay, leaving).forEach(each -> each.relocate(relay.addresses()))),
+                            .forEach(relay -> {
+                                switchboard.nodes.learn(relay.addresses());
+                                servedBy(relay, leaving).forEach(each -> each.relocate(relay.addresses()));
+                            }),
                     refusal -> {});
         }
     }

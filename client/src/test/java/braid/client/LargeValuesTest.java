@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Dispatcher;
 import braid.link.LinkProtocol.Time;
+import braid.model.ShardMap;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Batch;
@@ -41,7 +42,10 @@ class LargeValuesTest {
         dispatcher.serve(
                 GetRoutes.class,
                 (link, get) -> completedFuture(new Routes(
-                        routes, false, new Time(cluster.world.host(node).loop().wallMicros(), 5_000, 1))));
+                        routes,
+                        false,
+                        new Time(cluster.world.host(node).loop().wallMicros(), 5_000, 1),
+                        ShardMap.founding(ScriptedCluster.TABLE.shards()).ranges())));
         dispatcher.serve(
                 OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, LeaderTime.UNKNOWN, 0, 0)));
         dispatcher.on(Write.class, (link, write) -> received.addAll(write.batches()));

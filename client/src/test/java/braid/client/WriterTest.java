@@ -11,6 +11,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.ShardMap;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
@@ -327,7 +328,8 @@ class WriterTest {
                 (link, get) -> completedFuture(new Routes(
                         List.of(new WriteProtocol.Route(0, ScriptedCluster.ADDRESSES)),
                         false,
-                        new Time(world.host(node).loop().wallMicros(), TICK_MICROS, 1))));
+                        new Time(world.host(node).loop().wallMicros(), TICK_MICROS, 1),
+                        ShardMap.founding(ScriptedCluster.TABLE.shards()).ranges())));
         dispatcher.serve(
                 OpenSession.class,
                 (link, open) -> completedFuture(new SessionOpened(1, LeaderTime.UNKNOWN, forgottenThrough, 0)));

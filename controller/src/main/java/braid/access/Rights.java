@@ -11,6 +11,7 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.protocol.AdminProtocol;
+import braid.protocol.CompactedProtocol;
 import braid.protocol.FoundingProtocol;
 import braid.protocol.GroupProtocol;
 import braid.protocol.KafkaChecks;
@@ -19,6 +20,9 @@ import braid.protocol.MonitorProtocol;
 import braid.protocol.ReadProtocol;
 import braid.protocol.SecurityProtocol;
 import braid.protocol.StatsProtocol;
+import braid.protocol.TableProtocol;
+import braid.protocol.TopicAdminProtocol;
+import braid.protocol.UpgradeProtocol;
 import braid.protocol.WriteProtocol;
 import braid.wire.Message;
 import java.util.HashMap;
@@ -28,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** The right that each of a client's messages needs. One that is not listed here is refused by every node. */
@@ -51,11 +56,16 @@ final class Rights {
         this.catalog = catalog;
 
         // These tell of the cluster, or of what the connection has been allowed already.
-        forAnyToken(WriteProtocol.GetRoutes.class, WriteProtocol.OpenSession.class, ReadBeat.class);
+        forAnyToken(
+                WriteProtocol.GetRoutes.class,
+                WriteProtocol.OpenSession.class,
+                WriteProtocol.CheckSaved.class,
+                ReadBeat.class);
         forAnyToken(ReadProtocol.Credit.class, ReadProtocol.Await.class, ReadProtocol.Unsubscribe.class);
         forAnyToken(AdminProtocol.GetTicket.class, AdminProtocol.GetStatus.class, AdminProtocol.CheckReady.class);
+
         forAnyToken(KafkaProtocol.FindBrokers.class, KafkaProtocol.NewProducer.class);
-        forAnyToken(StatsProtocol.GetStats.class, SecurityProtocol.WhoAmI.class);
+        forAnyToken(StatsProtocol.GetStats.class, StatsProtocol.GetTrace.class, SecurityProtocol.WhoAmI.class);
 
         // The guard cuts these down to what the token has a right to.
         forAnyToken(WriteProtocol.Write.class, KafkaProtocol.Produce.class);
@@ -72,11 +82,18 @@ final class Rights {
         });
 
         onFeed(Level.READ, ReadProtocol.FindRelays.class, ReadProtocol.FindRelays::feed);
-        onFeed(Level.SEE, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
+        // The start of a snapshot makes shards compact, and keep replaced values.
+        onFeed(
+                asked -> asked.edge() == ReadProtocol.Edge.SNAPSHOT ? Level.READ : Level.SEE,
+                ReadProtocol.Locate.class,
+                ReadProtocol.Locate::feed);
         onFeed(Level.SEE, ReadProtocol.FindRecovery.class, ReadProtocol.FindRecovery::feed);
         onFeed(Level.SEE, ReadProtocol.CheckCursor.class, ReadProtocol.CheckCursor::feed);
+        onFeed(Level.SEE, ReadProtocol.FindOmitted.class, ReadProtocol.FindOmitted::feed);
         onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
+        onFeed(Level.READ, CompactedProtocol.ReadCompacted.class, CompactedProtocol.ReadCompacted::feed);
+        onFeed(Level.SEE, CompactedProtocol.ReadPolicy.class, CompactedProtocol.ReadPolicy::feed);
         onFeed(Level.READ, KafkaProtocol.ClaimOffset.class, KafkaProtocol.ClaimOffset::feed);
         onFeed(Level.READ, KafkaChecks.PeekHistory.class, KafkaChecks.PeekHistory::feed);
         onFeed(Level.WRITE, KafkaChecks.CheckRoom.class, KafkaChecks.CheckRoom::table);
@@ -89,7 +106,27 @@ final class Rights {
                 ReadProtocol.Describe.class,
                 (token, asked) -> require(token, asked.toWrite() ? Level.WRITE : Level.SEE, asked.name()));
         byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
+        byName(
+                AdminProtocol.ListKeptTables.class,
+                (token, asked) -> asked.among().forEach(table -> require(token, Level.SEE, table)));
+        byName(CompactedProtocol.ChangePolicy.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(AdminProtocol.SetKeeping.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
         byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
+        byName(
+                TableProtocol.ReadRetentions.class,
+                (token, asked) -> asked.tables().forEach(table -> require(token, Level.SEE, table)));
+        byName(TableProtocol.PreviewRetention.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(TableProtocol.ChangeRetention.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(TableProtocol.PreviewDrop.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(TableProtocol.DropTable.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(TopicAdminProtocol.GrowTable.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(TopicAdminProtocol.DeleteRecords.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        onFeed(Level.SEE, TopicAdminProtocol.FindTopicName.class, TopicAdminProtocol.FindTopicName::feed);
+        byName(
+                TopicAdminProtocol.MeasurePartitions.class,
+                (token, asked) -> asked.tables().forEach(table -> require(token, Level.SEE, table)));
+        byName(TopicAdminProtocol.SetResetOnExpiry.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
+        onFeed(Level.SEE, TopicAdminProtocol.ReadResetOnExpiry.class, TopicAdminProtocol.ReadResetOnExpiry::feed);
         byName(AdminProtocol.CreateFeed.class, (token, asked) -> {
             require(token, Level.ADMIN, asked.name());
             asked.tables().forEach(table -> require(token, Level.READ, table));
@@ -98,7 +135,7 @@ final class Rights {
         // These name every table, feed and group.
         forWatchers(MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
 
-        forClusterAdmins(FoundingProtocol.InitCluster.class);
+        forClusterAdmins(FoundingProtocol.InitCluster.class, UpgradeProtocol.UpgradeCluster.class);
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
         forClusterAdmins(
@@ -195,16 +232,21 @@ final class Rights {
 
     /** A feed's id is never reused, and its name never changes, so an old copy of the catalog gives no wrong answer. */
     private <M> void onFeed(Level level, Class<M> type, ToIntFunction<M> feedId) {
-        rules.put(
-                type,
-                (token, message) -> token.mayEverywhere(level)
-                        ? CompletableFuture.completedFuture(null)
-                        : catalog.requireFeed(feedId.applyAsInt(type.cast(message)))
-                                .thenApply(Feed::name)
-                                .thenAccept(name -> {
-                                    if (!token.may(level, name)) {
-                                        throw forbiddenById(token, level, name);
-                                    }
-                                }));
+        onFeed(message -> level, type, feedId);
+    }
+
+    private <M> void onFeed(Function<M, Level> needed, Class<M> type, ToIntFunction<M> feedId) {
+        rules.put(type, (token, message) -> {
+            Level level = needed.apply(type.cast(message));
+            return token.mayEverywhere(level)
+                    ? CompletableFuture.completedFuture(null)
+                    : catalog.requireFeed(feedId.applyAsInt(type.cast(message)))
+                            .thenApply(Feed::name)
+                            .thenAccept(name -> {
+                                if (!token.may(level, name)) {
+                                    throw forbiddenById(token, level, name);
+                                }
+                            });
+        });
     }
 }

@@ -120,7 +120,7 @@ final class Suspension {
     }
 
     private void look() {
-        Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
+        Runnable again = () -> context.loop().scheduleAbout(LOOK_MICROS, this::look);
         if (state == null) {
             again.run();
         } else {

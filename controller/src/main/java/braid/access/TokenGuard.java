@@ -228,7 +228,9 @@ final class TokenGuard implements Access {
                             .map(shard -> withVisibleStalls(token, shard))
                             .toList(),
                     status.problems(),
-                    status.settings());
+                    status.settings(),
+                    status.moves(),
+                    status.version());
         }
         return reply;
     }
@@ -256,7 +258,8 @@ final class TokenGuard implements Access {
                 shard.waitingFor(),
                 shard.stalls().stream()
                         .filter(stalled -> token.may(Level.SEE, stalled.feed()))
-                        .toList());
+                        .toList(),
+                shard.open());
     }
 
     private Client clientOf(Link link) {

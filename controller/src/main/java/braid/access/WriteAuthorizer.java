@@ -1,6 +1,7 @@
 package braid.access;
 
 import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
@@ -117,7 +118,10 @@ final class WriteAuthorizer {
         }
         Table table = catalog.table(tableId);
         if (table == null) {
-            return new BraidException(ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
+            return DroppedTables.in(catalog).contains(tableId)
+                    ? DroppedTables.refusal()
+                    : new BraidException(
+                            ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
         }
         if (!token.may(Level.WRITE, table.name())) {
             return Rights.forbiddenById(token, Level.WRITE, table.name());

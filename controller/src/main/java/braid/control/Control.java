@@ -5,10 +5,13 @@ import braid.metadata.CatalogSync;
 import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.peer.NodeContext;
+import braid.placement.Balancer;
 import braid.placement.FailureDetector;
 import braid.placement.LeaderHandover;
 import braid.placement.NodeLifecycle;
+import braid.placement.RangeMover;
 import braid.placement.ReplicaAssigner;
+import braid.placement.ShardRetirer;
 import braid.placement.SlowCheck;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.recovery.ConsentWaits;
@@ -19,6 +22,7 @@ import braid.recovery.Restores;
 import braid.recovery.RivalCatalogCheck;
 import braid.recovery.ShardFinder;
 import braid.recovery.ShardRecovery;
+import braid.shard.MoveSteps;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -30,15 +34,17 @@ public final class Control {
     public static final String HELD = ": held";
 
     private final Editor editor;
+    private final Surveyor surveyor;
     private final Health health;
     private final Founders founders;
     private final Founding founding;
     private final LeaderHandover handover;
+    private final RangeMover mover;
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
-        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
+        surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
@@ -70,6 +76,7 @@ public final class Control {
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
+        mover = new RangeMover(context.loop(), context.leaders(), catalog, editor, surveyor);
         new Definitions(context, catalog, editor).start(shards);
         new LayoutChanger(context, catalog, editor).start();
         new StampSync(context).start(editor);
@@ -78,6 +85,20 @@ public final class Control {
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);
         new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
+        new MoveSteps(context.loop(), catalog, context.leaders(), shards).start(context.dispatcher());
+
+        mover.start(shards);
+        new ShardRetirer(
+                        context.loop(),
+                        context.leaders(),
+                        catalog,
+                        editor,
+                        shards.replicas(),
+                        context.config().tuning().endedStayMicros())
+                .start();
+        if (context.config().followsLoad()) {
+            new Balancer(context.host(), catalog, editor, surveyor, mover).start(shards, context.leaders());
+        }
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
         context.counters().add("nodes_awaiting_consent", () -> ConsentWaits.count(catalog));
@@ -90,6 +111,14 @@ public final class Control {
     /** Returns the way to change the catalog, also for records of a new {@link braid.catalog.Kind}. */
     public Editor editor() {
         return editor;
+    }
+
+    public Surveyor surveyor() {
+        return surveyor;
+    }
+
+    public RangeMover mover() {
+        return mover;
     }
 
     /** Asks every node how it is. While the catalog is down, it goes by this node's copy. */

@@ -21,8 +21,8 @@ import braid.shard.DateProtocol.Gaps;
 import braid.shard.DateProtocol.ReadGaps;
 import braid.shard.DateProtocol.Redate;
 import braid.shard.DateProtocol.SetCeiling;
+import braid.shard.MoveProtocol;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadClock;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +87,7 @@ final class DateShifter {
         return mostAheadMillis()
                 .thenCompose(ahead -> !needsShift(stamp, ahead)
                         ? completedFuture(new Done())
-                        : askAll(shard -> new Close(shard, Stamps.NONE))
+                        : askAll(shard -> new MoveProtocol.CloseLog(shard, Stamps.NONE))
                                 .thenCompose(closed -> shift(
                                         own,
                                         closed.stream()
@@ -160,8 +159,8 @@ final class DateShifter {
     }
 
     private <R extends Message> CompletableFuture<List<R>> askAll(IntFunction<ToShard<R>> request) {
-        return Futures.all(IntStream.range(0, context.catalog().shards())
-                .mapToObj(shard -> context.leaders().call(request.apply(shard)))
+        return Futures.all(context.catalog().shardIds().stream()
+                .map(shard -> context.leaders().call(request.apply(shard)))
                 .toList());
     }
 
@@ -186,7 +185,7 @@ final class DateShifter {
                                 .exceptionally(silent -> null))
                         .toList())
                 .thenApply(asked -> {
-                    for (int shard = 0; shard < context.catalog().shards(); shard++) {
+                    for (int shard : context.catalog().shardIds()) {
                         List<Integer> replicas = context.catalog().replicasOf(shard);
                         if (replicas.stream().filter(aheadMillis::containsKey).count() * 2 <= replicas.size()) {
                             throw new BraidException(

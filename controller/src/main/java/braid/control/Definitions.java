@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.DroppedTables;
+import braid.catalog.ExpiryResets;
 import braid.catalog.OffsetBases;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
+import braid.host.Host;
+import braid.host.MemoryUse;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
@@ -27,6 +31,8 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
+import braid.shard.DropNotes;
+import braid.shard.Registers;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
@@ -42,11 +48,13 @@ final class Definitions {
     /** Each stream that is opened hashes every prefix for every table. */
     private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
-    /** A shard's checkpoint has a few bytes for each partition ever written, and must fit in one record. */
-    private static final long MAX_PARTITIONS_OF_A_SHARD = 500_000;
-
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
-    private static final long MAX_CATALOG_BYTES = 4 << 20;
+    private static final long MAX_CATALOG_BYTES = Registers.MAX_CATALOG_BYTES - (2 << 20);
+
+    /** Decoded, and with its log, the catalog takes about thirteen times its size. */
+    private static final int CATALOG_COPIES = 13;
+
+    private static final long LEAST_CATALOG_BYTES = 5 << 20;
 
     private static final int NAME_HASHES = 1 << 14;
 
@@ -64,6 +72,9 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        new TableEditor(context, editor, this::remove).start();
+        new TopicEditor(context, catalog, editor).start();
+        KeepingEditor.start(context.dispatcher(), catalog, editor);
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -75,10 +86,7 @@ final class Definitions {
                         }));
         editor.serve(
                 CreateTable.class,
-                request -> create(
-                        request.ticket(),
-                        request.name(),
-                        draft -> request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request)));
+                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
         editor.serve(
                 CreateFeed.class,
                 request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
@@ -87,8 +95,23 @@ final class Definitions {
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
         Feed.checkName(name);
-        CompletableFuture<?> prepared = catalog.feed(name) == null ? ids.prepare() : completedFuture(null);
-        return prepared.thenCompose(ready -> record(ticket, name, maker));
+        long drops = usedEras(name).drops();
+        CompletableFuture<?> prepared = catalog.feed(name) == null
+                ? CompletableFuture.allOf(ids.prepare(), announceDrops(name))
+                : completedFuture(null);
+        return prepared.thenCompose(ready -> record(ticket, name, draft -> {
+            if (usedEras(name).drops() != drops) {
+                throw new BraidException(ErrorCode.BUSY, "The name '" + name + "' is just being given up.", 10);
+            }
+            return maker.apply(draft);
+        }));
+    }
+
+    /** Once a name is used again, no shard may take a write for a dropped table that had it. */
+    private CompletableFuture<?> announceDrops(String name) {
+        return usedEras(name).drops() == 0 || DroppedTables.in(catalog).ids().isEmpty()
+                ? completedFuture(null)
+                : DropNotes.tellAll(context.leaders(), catalog);
     }
 
     private CompletableFuture<Created> record(long ticket, String name, Function<Draft, Feed> maker) {
@@ -108,7 +131,7 @@ final class Definitions {
                 throw new BraidException(
                         ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
             }
-            checkRoom(catalog);
+            checkRoom(catalog, context.host());
             Schema.UsedEras used = usedEras(name);
             require(
                     used.drops() <= OffsetBases.MAX_DROPS,
@@ -126,6 +149,12 @@ final class Definitions {
         });
     }
 
+    private Feed newTable(Draft draft, CreateTable request) {
+        Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
+        TableEditor.begin(draft, table, request.policy(), request.ticket());
+        return table;
+    }
+
     private Feed newPinnedTable(Draft draft, CreateTable request) {
         int wanted = request.partitions() != 0 ? request.partitions() : request.streams();
         require(
@@ -139,7 +168,6 @@ final class Definitions {
                         + " number of streams.");
         require(request.delimiter().isEmpty(), "A table is partitioned by its producers or by a prefix, not by both.");
         int partitions = streamsOf(wanted, Limits.STREAMS);
-        checkRoomForPartitions(partitions);
         Table table = Table.createPinned(ids.nextTable(draft), request.name(), partitions, catalog.shards());
         return feedOf(table.id(), table.name(), List.of(table), List.of(), partitions);
     }
@@ -154,7 +182,6 @@ final class Definitions {
                 request.delimiter().length() <= MAX_DELIMITER_CHARS,
                 "The delimiter that ends a key's prefix has at most %d characters.",
                 MAX_DELIMITER_CHARS);
-        checkRoomForPartitions(request.partitions());
         int streams = streamsOf(request.streams(), request.partitions());
         Table table = Table.create(
                 ids.nextTable(draft),
@@ -164,20 +191,6 @@ final class Definitions {
                 catalog.shards(),
                 streams);
         return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
-    }
-
-    private void checkRoomForPartitions(int added) {
-        long partitions = added
-                + catalog.feeds().stream()
-                        .filter(Feed::isTable)
-                        .mapToLong(feed -> feed.tables().get(0).partitions())
-                        .sum();
-        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.shards()) {
-            throw new BraidException(
-                    ErrorCode.TOO_LARGE,
-                    "The tables would have %d partitions in all, and %d shards hold %d. Take fewer, or a cluster with more shards."
-                            .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
-        }
     }
 
     private Feed newFeed(Draft draft, CreateFeed request) {
@@ -249,13 +262,24 @@ final class Definitions {
     private void drop(Draft draft, int id) {
         Feed feed = catalog.feed(id);
         if (feed != null) {
-            require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
-            Schema.UsedEras used = usedEras(feed.name());
-            draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
-            draft.remove(Schema.FEED, id);
-            editor.orders().close(draft, RequestOrdering.feed(feed.name()));
-            feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
+            require(
+                    !feed.isTable(),
+                    "'%s' is a table. Its own feed lasts as long as it does. See 'braid table drop'.",
+                    feed.name());
+            remove(draft, feed);
         }
+    }
+
+    private void remove(Draft draft, Feed feed) {
+        int id = feed.id();
+        Schema.UsedEras used = usedEras(feed.name());
+        draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
+        draft.remove(Schema.FEED, id);
+        if (catalog.get(ExpiryResets.KIND, id) != null) {
+            draft.remove(ExpiryResets.KIND, id);
+        }
+        editor.orders().close(draft, RequestOrdering.feed(feed.name()));
+        feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
     }
 
     private Schema.UsedEras usedEras(String name) {
@@ -267,12 +291,16 @@ final class Definitions {
         return Math.floorMod(Bytes.utf8(name).checksum(), NAME_HASHES);
     }
 
-    static void checkRoom(CatalogCopy catalog) {
-        if (catalog.bytes() > MAX_CATALOG_BYTES) {
+    static void checkRoom(CatalogCopy catalog, Host host) {
+        long limit = Math.max(
+                LEAST_CATALOG_BYTES,
+                Math.min(
+                        MAX_CATALOG_BYTES, host.memory().pool(MemoryUse.CATALOG).ceiling() / CATALOG_COPIES));
+        if (catalog.bytes() + (long) Registers.OVERHEAD_BYTES * catalog.factCount() > limit) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The catalog holds %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
-                            .formatted(MAX_CATALOG_BYTES >> 20));
+                            .formatted(limit >> 20));
         }
     }
 }

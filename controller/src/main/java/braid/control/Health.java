@@ -78,7 +78,9 @@ final class Health {
                 status.nodes(),
                 status.shards(),
                 problems,
-                status.settings());
+                status.settings(),
+                status.moves(),
+                status.version());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

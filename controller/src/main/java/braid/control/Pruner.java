@@ -13,15 +13,17 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.placement.PlacementPlanner;
 import braid.reshape.Pruning;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +52,7 @@ final class Pruner {
     private static final int MAX_LAYOUTS_A_ROUND = 256;
 
     /** What one shard has of a feed, and the stamp of the last change that it has trimmed of that. */
-    private record Part(int shard, PartitionSet partitions, long trimmed) {}
+    private record Part(ShardRange range, PartitionSet partitions, long trimmed, ShardMap map) {}
 
     private final NodeContext context;
     private final Leaders leaders;
@@ -89,14 +92,33 @@ final class Pruner {
                 .toList());
     }
 
+    /** The parts are found anew after the count, since it may have seen a shard's first trim. */
     private CompletableFuture<Void> prune(Feed feed) {
-        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout()).entrySet().stream()
+        return partsOf(feed)
+                .thenCompose(before -> countEmptied(feed, before, countOld(feed, before)))
+                .thenCompose(count -> count == 0
+                        ? completedFuture(null)
+                        : partsOf(feed).thenCompose(after -> drop(feed, after, count)));
+    }
+
+    private CompletableFuture<List<Part>> partsOf(Feed feed) {
+        ShardMap map = catalog.shardMap();
+        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout(), map).entrySet().stream()
                 .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
-                        .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
+                        .thenApply(earliest -> new Part(
+                                requireNonNull(map.range(each.getKey())), each.getValue(), earliest.stamp(), map)))
                 .toList();
-        return Futures.all(parts)
-                .thenCompose(all -> countEmptied(feed, all, countOld(feed, all))
-                        .thenCompose(count -> count == 0 ? completedFuture(null) : drop(feed, all, count)));
+        return Futures.all(parts);
+    }
+
+    /** A successor cannot tell which streams had the changes before its beginning. Predecessors that still answer for those can. */
+    private static LastChanges withoutInheritedFloor(Feed feed, Part part, LastChanges note) {
+        long floor = note.floor().stamp();
+        boolean othersAnswer = floor != Stamps.NONE
+                && floor <= part.range.since()
+                && !feed.partitionsOf(View.WHOLE_FEED, feed.layout(), part.map.at(floor))
+                        .containsKey(part.range.shard());
+        return othersAnswer ? new LastChanges(Position.START, note.lasts()) : note;
     }
 
     /**
@@ -126,27 +148,28 @@ final class Pruner {
     }
 
     /** Closes the stamp first, or a shard with a slow clock could yet save a change below it. */
-    private CompletableFuture<Boolean> keepsChangeThrough(Part part, long stamp) {
-        if (part.trimmed >= stamp) {
+    private CompletableFuture<Boolean> keepsChangeThrough(Part part, long end) {
+        long stamp = Math.min(end, part.range.until());
+        if (part.range.since() >= stamp) {
             return completedFuture(false);
         }
-        return leaders.call(new Close(part.shard, stamp))
-                .thenCompose(closed -> leaders.call(new Count(part.shard, part.partitions, stamp)))
-                .thenCombine(
-                        leaders.call(new Count(part.shard, part.partitions, part.trimmed)),
-                        (all, gone) -> all.stamp() != stamp || all.changes() != gone.changes());
+        return leaders.call(new Close(part.range.shard(), stamp))
+                .thenCompose(closed -> leaders.call(new CountKept(part.range.shard(), part.partitions, stamp)))
+                .thenApply(kept -> kept.stamp() != stamp || kept.changes() > 0);
     }
 
     private CompletableFuture<Void> drop(Feed feed, List<Part> parts, int count) {
         long oldestKept = feed.keptLayouts().get(count).version();
         long since = feed.keptLayouts().get(count).since();
-        return Futures.all(feed.homes().stream()
+        return Futures.all(IntStream.range(0, feed.homes().size())
+                        .mapToObj(stream -> catalog.shardMap().now().shardAt(feed.homeSlot(stream)))
                         .distinct()
                         .map(home -> Fences.mergeThrough(leaders, home, feed.id(), oldestKept))
                         .toList())
                 .thenCompose(merged -> Futures.all(parts.stream()
                         .filter(part -> part.trimmed != Stamps.NONE)
-                        .map(part -> leaders.call(new NoteEmptied(part.shard, feed.id(), oldestKept, since)))
+                        .map(part -> leaders.call(new NoteEmptied(part.range.shard(), feed.id(), oldestKept, since))
+                                .thenApply(note -> withoutInheritedFloor(feed, part, note)))
                         .toList()))
                 .thenCompose(notes -> context.host()
                         .worker(PlacementPlanner.WORKER)

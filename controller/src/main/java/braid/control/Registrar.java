@@ -2,8 +2,10 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.FoundingLogs;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Charter;
@@ -12,6 +14,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.link.Versions;
 import braid.metadata.CatalogSync;
 import braid.metadata.ControlProtocol.Join;
 import braid.metadata.Draft;
@@ -20,6 +23,9 @@ import braid.metadata.Pace;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.placement.PlacementPlanner;
 import braid.placement.ReplicaSets;
@@ -27,6 +33,7 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class Registrar {
     private static final long FORMING_MICROS = 50_000;
     private static final int MIN_SHARDS = 12;
+
+    private record Placed(List<Holding> holdings, List<List<Integer>> replicaSets) {}
 
     private final NodeContext context;
     private final Shards shards;
@@ -163,6 +172,10 @@ final class Registrar {
     private void found(Draft draft, List<Integer> founders) {
         if (catalog.cluster() == 0) {
             draft.put(new Charter(context.loop().random().nextLong(1, Long.MAX_VALUE), 0, false, 0));
+            int newest = context.peers().links().hello().version();
+            if (newest > Versions.FIRST) {
+                draft.put(AdoptedVersion.KIND, newest, new AdoptedVersion(newest));
+            }
             draft.put(Holding.at(Catalog.SHARD, founders));
             draft.put(new Member(Card.of(context.config()), Duty.SERVING, false));
         }
@@ -173,10 +186,13 @@ final class Registrar {
         int count = context.config().shards() > 0 ? context.config().shards() : Math.max(MIN_SHARDS, 2 * cards.size());
         return context.host()
                 .worker(PlacementPlanner.WORKER)
-                .submit(() -> ReplicaSets.place(cards, count))
-                .thenCompose(holdings -> editor.edit(draft -> {
+                .submit(() -> new Placed(ReplicaSets.place(cards, count), ReplicaSets.of(cards)))
+                .thenCompose(placed -> editor.edit(draft -> {
                     if (catalog.shards() == 0 && cards.equals(cards())) {
-                        holdings.forEach(draft::put);
+                        placed.holdings.forEach(draft::put);
+                        if (context.config().followsLoad()) {
+                            openOneForEach(draft, placed.replicaSets, count);
+                        }
                         draft.put(new Charter(
                                 catalog.cluster(),
                                 count,
@@ -184,6 +200,20 @@ final class Registrar {
                                 catalog.charter().epoch()));
                     }
                 }));
+    }
+
+    /** The other founding shards take no changes. They only keep groups and intakes, and cost nothing while those are idle. */
+    private static void openOneForEach(Draft draft, List<List<Integer>> replicaSets, int shards) {
+        FoundingLogs logs = new FoundingLogs(replicaSets.size());
+        draft.put(FoundingLogs.KIND, "", logs);
+        ShardMap.founding(shards)
+                .ranges()
+                .forEach(range -> draft.put(Schema.RANGE, range.shard(), range.endedAt(Stamps.NONE)));
+        Iterator<List<Integer>> sets = replicaSets.iterator();
+        for (ShardRange open : logs.rangesAmong(shards)) {
+            draft.put(Schema.RANGE, open.shard(), open);
+            draft.put(Holding.at(open.shard(), sets.next()));
+        }
     }
 
     private List<String> zones() {

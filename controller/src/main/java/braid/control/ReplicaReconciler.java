@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.compaction.TableValues;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
@@ -58,9 +60,13 @@ final class ReplicaReconciler {
         if (!joiner.isKnownHere()) {
             return;
         }
+        List<Integer> forming = catalog.all(RangeMove.UNDER_WAY, "").stream()
+                .filter(move -> move.isForming(catalog))
+                .flatMap(move -> move.successors().stream().map(RangeMove.Successor::shard))
+                .toList();
         for (Holding holding : catalog.holdings()) {
-            boolean neverLed =
-                    holding.shard() != Catalog.SHARD && !catalog.charter().formed();
+            boolean neverLed = forming.contains(holding.shard())
+                    || (holding.shard() != Catalog.SHARD && !catalog.charter().formed());
             // An old copy can say that a shard is new when it has a history, and must not start a second.
             if (holding.nodes().contains(context.self()) && (!neverLed || catalog.hasBeenCurrent())) {
                 replicas.ensure(holding.shard(), Members.of(holding.voters()), neverLed);
@@ -109,8 +115,10 @@ final class ReplicaReconciler {
                 .map(FollowerView::node)
                 .filter(holding.newcomers()::contains)
                 .toList();
-        if (!nodes.isEmpty()) {
-            var unused = context.leaders().callOnce(new CaughtUp(holding.shard(), nodes, catalog.edition()));
+        for (int node : nodes) {
+            CaughtUp report = new CaughtUp(holding.shard(), List.of(node), catalog.edition());
+            var unused = TableValues.requireAllOn(node, requireNonNull(shards.get(holding.shard())), context.peers())
+                    .thenCompose(whole -> context.leaders().callOnce(report));
         }
     }
 

@@ -1,9 +1,9 @@
 package braid.control;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Report;
@@ -14,14 +14,17 @@ import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.ShardRange;
+import braid.model.TableRetention;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.Arguments;
-import braid.shard.ShardProtocol.Count;
-import braid.shard.ShardProtocol.Earliest;
+import braid.retention.RetentionProtocol.CountKept;
+import braid.shard.ShardProtocol.Counted;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -74,37 +77,39 @@ final class SettingsEditor {
                     asked.retentionMillis() != null && (asked.retentionBytes() != null || !after.limitsSize());
             ClusterSettings before = isInDoubt() && !givesLimits ? null : catalog.settings();
             boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
+            PartitionSet following =
+                    PartitionSet.ALL.without(PartitionSet.ofTables(catalog.all(RetentionRules.OF_TABLE, "").stream()
+                            .filter(own -> own.retention().millis() != TableRetention.AS_THE_CLUSTER)
+                            .mapToInt(RetentionRules.OfTable::table)
+                            .toArray()));
             long fullest = census.reports().stream()
                     .mapToLong(Report::historyBytes)
                     .max()
                     .orElse(0);
-            return Futures.all(IntStream.range(0, sooner ? catalog.shards() : 0)
-                            .mapToObj(shard -> countOlderThan(after.retentionMillis(), shard))
+            List<ShardRange> shards = sooner ? catalog.shardMap().ranges() : List.of();
+            return Futures.all(shards.stream()
+                            .map(shard -> countOlderThan(after.retentionMillis(), following, shard))
                             .toList())
                     .thenApply(counts -> new SettingsChange(
                             before,
                             after,
                             counts.stream().mapToLong(count -> count.orElse(0)).sum(),
                             IntStream.range(0, counts.size())
-                                    .filter(shard -> counts.get(shard).isEmpty())
-                                    .boxed()
+                                    .filter(i -> counts.get(i).isEmpty())
+                                    .mapToObj(i -> shards.get(i).shard())
                                     .toList(),
                             after.limitsSize() ? Math.max(0, fullest - after.retentionBytes()) : 0));
         });
     }
 
     /** A shard that is down goes uncounted, since it must not keep an operator from freeing the disks of the others. */
-    private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
+    private CompletableFuture<OptionalLong> countOlderThan(long millis, PartitionSet partitions, ShardRange range) {
+        int shard = range.shard();
         Leaders leaders = context.leaders();
         long now = context.loop().wallMicros() / 1000;
-        long stamp = context.catalog().dates().firstStampAt(Math.max(0, now - millis), now);
-        return leaders.call(new Earliest(shard, PartitionSet.ALL))
-                .thenCompose(trimmed -> trimmed.stamp() >= stamp
-                        ? completedFuture(0L)
-                        : leaders.call(new Count(shard, PartitionSet.ALL, stamp))
-                                .thenCombine(
-                                        leaders.call(new Count(shard, PartitionSet.ALL, trimmed.stamp())),
-                                        (old, gone) -> old.changes() - gone.changes()))
+        long stamp = Math.min(range.until(), context.catalog().dates().firstStampAt(Math.max(0, now - millis), now));
+        return leaders.call(new CountKept(shard, partitions, stamp))
+                .thenApply(Counted::changes)
                 .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
     }
 

@@ -10,6 +10,7 @@ import braid.peer.ToShard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.StampsInStep;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
  *
  * <p>A Kafka partition begins after the last trimmed change of any of its shards, since its offsets are dense. So what
  * sorts before a change must not be much younger than it, which without this would depend on the leaders' clocks.
+ * Shards are told of each round that has reached them all. Without that they log their {@link braid.shard.WriteAges}.
  */
 final class StampSync {
     private static final int ROUNDS_PER_RETENTION = 100;
@@ -43,17 +45,24 @@ final class StampSync {
             return completedFuture(null);
         }
         lastRoundMicros = now;
-        return Futures.all(IntStream.range(0, context.catalog().shards())
-                        .mapToObj(shard -> ask(new ReadClosedStamp(shard)))
+        List<Integer> shards = context.catalog().shardMap().now().shards();
+        return Futures.all(shards.stream()
+                        .map(shard -> ask(new ReadClosedStamp(shard)))
                         .toList())
-                .thenCompose(this::closeAtHighest);
+                .thenCompose(closed -> closeAtHighest(shards, closed).thenAccept(raised -> {
+                    if (!closed.contains(Stamps.NONE) && !raised.contains(Stamps.NONE)) {
+                        shards.forEach(shard -> {
+                            var unused = ask(new StampsInStep(shard));
+                        });
+                    }
+                }));
     }
 
-    private CompletableFuture<List<Long>> closeAtHighest(List<Long> closed) {
+    private CompletableFuture<List<Long>> closeAtHighest(List<Integer> shards, List<Long> closed) {
         long highest = Collections.max(closed);
         return Futures.all(IntStream.range(0, closed.size())
-                .filter(shard -> closed.get(shard) != Stamps.NONE && closed.get(shard) < highest)
-                .mapToObj(shard -> ask(new Close(shard, highest)))
+                .filter(i -> closed.get(i) != Stamps.NONE && closed.get(i) < highest)
+                .mapToObj(i -> ask(new Close(shards.get(i), highest)))
                 .toList());
     }
 

@@ -9,12 +9,13 @@ import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.replication.ReplicaStatus;
+import braid.shard.ShardLoad;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes say to each other about the catalog. Tags 160 to 179, and 442. */
+/** What nodes say to each other about the catalog. Tags 160 to 179, 442, 921 and 1102. */
 public final class ControlProtocol implements Vocabulary.Protocol {
     /** A request for the catalog's leader. */
     public interface ToCatalog<R extends Message> extends ToShard<R> {
@@ -40,6 +41,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      */
     @Tag(442)
     public record StartCatalog(long ticket, int founders, boolean preview) implements Request<Founded> {}
+
+    /** Asks a node to mark its data folder, durably, so that no release without this version starts on it. */
+    @Tag(1102)
+    public record MarkFolder(int version) implements Request<Done> {}
 
     /** Asks to be recorded as a live node with this card. */
     @Tag(162)
@@ -76,6 +81,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param held the shards that serve nobody here until their restore is recorded
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
+     * @param loads of the open shards that it leads
+     * @param version the newest cluster version that it speaks
      */
     public record Report(
             int node,
@@ -88,7 +95,14 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> held,
             boolean diskHung,
             boolean onProbation,
-            List<Integer> unreached) {}
+            List<Integer> unreached,
+            UsageMeter.NodeUsage usage,
+            List<ShardLoad> loads,
+            int version) {}
+
+    /** A leader says that its shard may need to split before the next reading of the loads. */
+    @Tag(921)
+    public record ReadLoadsNow() implements ToCatalog<Done> {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -9,6 +9,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.shard.Registers;
 import braid.wire.Bytes;
+import braid.wire.NeededVersion;
 import braid.wire.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class Draft {
     private final Map<String, Registers.Put> puts = new LinkedHashMap<>();
 
     private boolean followsLoss;
+    private int neededVersion;
 
     Draft() {}
 
@@ -32,6 +34,7 @@ public final class Draft {
     }
 
     public <T> void put(Kind<T> kind, Object name, T record) {
+        neededVersion = Math.max(neededVersion, NeededVersion.of(record));
         set(kind.key(name), Records.encode(kind.type(), record));
     }
 
@@ -69,6 +72,10 @@ public final class Draft {
 
     public void set(String key, Bytes value) {
         puts.put(key, new Registers.Put(key, Registers.Put.ANY, value));
+    }
+
+    int neededVersion() {
+        return neededVersion;
     }
 
     List<Registers.Put> puts() {

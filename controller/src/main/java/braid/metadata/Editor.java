@@ -58,6 +58,11 @@ public final class Editor {
     private @Nullable Restatement restatement;
     private boolean busy;
 
+    /** The registers of this node's replica, and their edition, when the copy was last given all that they had. */
+    private @Nullable Registers copied;
+
+    private Edition copiedEdition = Edition.NONE;
+
     /** Whether the last change was proposed and is not known to be applied or lost. */
     private boolean lastInDoubt;
 
@@ -80,7 +85,9 @@ public final class Editor {
 
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
-                copyFrom(shard);
+                if (shard.id() == Catalog.SHARD) {
+                    copyChanges(shard, changed);
+                }
             }
 
             @Override
@@ -177,7 +184,7 @@ public final class Editor {
         if (isLeading()) {
             Futures.whenDone(context.loop(), job.get(), done -> again.run(), refusal -> again.run());
         } else {
-            again.run();
+            context.loop().scheduleAbout(pauseMicros, () -> whileLeading(pauseMicros, job));
         }
     }
 
@@ -277,6 +284,12 @@ public final class Editor {
             if (draft.followsLoss()) {
                 lossJobs.forEach(job -> job.accept(draft));
             }
+            if (draft.neededVersion() > shard.registers().version() && catalog.cluster() != 0) {
+                throw new BraidException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "This change needs cluster version " + draft.neededVersion()
+                                + ". See 'braid cluster upgrade'.");
+            }
             if (draft.puts().isEmpty()) {
                 return shard.close(Stamps.NONE).thenApply(stamp -> result);
             }
@@ -316,12 +329,35 @@ public final class Editor {
 
     private void copyFrom(Shard shard) {
         if (shard.id() == Catalog.SHARD) {
-            catalog.absorb(factsIn(shard));
+            List<Fact> all = factsIn(shard);
+            copied = shard.registers();
+            copiedEdition = Edition.of(all);
+            catalog.absorb(all);
+        }
+    }
+
+    /** A copy that has all earlier facts of the same history needs only these. */
+    private void copyChanges(Shard shard, List<Registers.Register> changed) {
+        boolean followsOn = shard.registers().equals(copied)
+                && copiedEdition.sharesHistoryWith(catalog.edition())
+                && changed.stream()
+                        .map(Registers.Register::key)
+                        .noneMatch(key ->
+                                key.startsWith(Schema.CHARTER.prefix()) || key.startsWith(Schema.BRANCH.prefix()));
+        if (followsOn) {
+            catalog.absorb(factsOf(changed));
+        } else {
+            copyFrom(shard);
         }
     }
 
     public static List<Fact> factsIn(Shard own) {
-        return own.registers().under("").stream()
+        return factsOf(own.registers().under(""));
+    }
+
+    private static List<Fact> factsOf(List<Registers.Register> registers) {
+        return registers.stream()
+                .filter(register -> register.value() != null)
                 .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
                 .toList();
     }

@@ -2,6 +2,7 @@ package braid.metadata;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RangeMove;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Report;
@@ -10,6 +11,7 @@ import braid.metadata.ControlProtocol.Survey;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ public final class Surveyor {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final LongSupplier historyBytes;
+    private final UsageMeter usage;
     private final BooleanSupplier onProbation;
 
     public Surveyor(
@@ -41,6 +44,23 @@ public final class Surveyor {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.usage = new UsageMeter(
+                context.host(),
+                shards::writtenBytesPerSecond,
+                () -> context.counters().get("delivered_bytes_total"));
+        context.counters().add("cpu_percent", () -> usage.read().cpuPercent());
+        context.counters()
+                .add("shards_open", () -> catalog.shardMap().now().shards().size());
+        context.counters()
+                .add(
+                        "shards_ended",
+                        () -> catalog.shardMap().ranges().stream()
+                                .filter(range -> !range.isOpen())
+                                .count());
+        context.counters()
+                .add(
+                        "moves_under_way",
+                        () -> catalog.all(RangeMove.UNDER_WAY, "").size());
         context.dispatcher()
                 .serve(
                         Survey.class,
@@ -146,6 +166,13 @@ public final class Surveyor {
                         .flatMap(replica -> replica.members().voters().stream())
                         .distinct()
                         .filter(node -> node != context.self() && replicas.reachedAs(node) == 0)
-                        .toList());
+                        .toList(),
+                usage.read(),
+                shards.all().stream()
+                        .filter(shard ->
+                                shard.replica().isLeader() && catalog.shardMap().isOpen(shard.id()))
+                        .map(Shard::recentLoad)
+                        .toList(),
+                context.peers().links().hello().version());
     }
 }

@@ -93,6 +93,7 @@ final class ClusterDoctor {
                             + (status.cluster() == 0 ? " If it is new, then run 'braid cluster init'." : ""));
         } else {
             doctor.examineShards();
+            doctor.examineVersions();
             doctor.examineSettings(catalog.get(Schema.DOUBT, "") != null);
         }
         return doctor.findings;
@@ -242,6 +243,22 @@ final class ClusterDoctor {
                         "The configuration file asks for %s, but the cluster has %s."
                                 .formatted(String.join(", ", lines), String.join(", ", settings.lines())),
                         "Change the cluster with 'braid cluster set', or correct the file before the next restart."));
+    }
+
+    private void examineVersions() {
+        List<Integer> newer = status.nodes().stream()
+                .filter(node -> node.version() > status.version())
+                .map(NodeStatus::id)
+                .toList();
+        if (!newer.isEmpty()) {
+            add(
+                    NOTE,
+                    Ailment.UPGRADE_UNFINISHED,
+                    "the cluster",
+                    "It has version %d, and a newer release runs on %s. Every node can still go back."
+                            .formatted(status.version(), named("node", newer)),
+                    "Once all nodes run the new release, and are to keep it, run 'braid cluster upgrade'.");
+        }
     }
 
     private void examineHeld(String problem) {

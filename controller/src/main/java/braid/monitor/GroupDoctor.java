@@ -72,7 +72,7 @@ final class GroupDoctor {
                             .formatted(
                                     nameOf(lost),
                                     isKafka()
-                                            ? "consumers get TOPIC_AUTHORIZATION_FAILED"
+                                            ? "consumers get POLICY_VIOLATION or TOPIC_AUTHORIZATION_FAILED"
                                             : "workers get CURSOR_UNSAFE"),
                     GroupProbe.isMarkedStopped(lost.get(0).status())
                             ? "Check the group's copy, then run 'braid group resume %s', or seek to a time before the loss."
@@ -84,7 +84,7 @@ final class GroupDoctor {
                     CRITICAL,
                     Ailment.GROUP_EXPIRED,
                     "Retention has removed changes of " + nameOf(expired) + " that the group had not processed."
-                            + (isKafka() ? " Its consumers get TOPIC_AUTHORIZATION_FAILED." : ""),
+                            + (isKafka() ? " Its consumers get POLICY_VIOLATION or TOPIC_AUTHORIZATION_FAILED." : ""),
                     "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
                             .formatted(seekToEarliest(expired), shellWord(name)));
         } else if (!expiring.isEmpty()) {
@@ -95,7 +95,8 @@ final class GroupDoctor {
                     Ailment.GROUP_NEAR_EXPIRY,
                     "Retention may remove changes that it has not processed "
                             + (left < 1000 ? "at any moment" : "in " + time(left)) + ". " + stateOf(expiring),
-                    remedyFor(expiring) + " To gain time, raise retention with 'braid cluster set'.");
+                    remedyFor(expiring)
+                            + " To gain time, raise retention with 'braid table set' or 'braid cluster set'.");
         } else if (!behind.isEmpty()) {
             add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
         }

@@ -4,6 +4,9 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.link.Futures;
+import braid.model.Dates;
+import braid.model.PartitionSet;
+import braid.monitor.ProbeProtocol.Led;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.peer.NodeContext;
@@ -26,13 +29,13 @@ final class HealthSample {
     final long tookMillis;
 
     private final Map<Integer, Integer> leaders;
-    private final Map<Integer, Long> keptMillis = new HashMap<>();
+    private final Map<Integer, Led> ledShards = new HashMap<>();
 
     private HealthSample(List<Seen> nodes, long tookMillis) {
         this.nodes = nodes;
         this.tookMillis = tookMillis;
         this.leaders = leadersIn(nodes);
-        nodes.forEach(seen -> seen.led().forEach(led -> keptMillis.put(led.shard(), led.keptMillis())));
+        nodes.forEach(seen -> seen.led().forEach(led -> ledShards.put(led.shard(), led)));
     }
 
     static CompletableFuture<HealthSample> take(NodeContext context, RemoteQueries remoteQueries) {
@@ -77,7 +80,14 @@ final class HealthSample {
     /** Returns the age at which a change may be trimmed from a shard, if it has a leader. */
     @Nullable
     Long keptMillis(int shard) {
-        return keptMillis.get(shard);
+        Led led = ledShards.get(shard);
+        return led == null ? null : led.keptMillis();
+    }
+
+    /** Returns how far back a shard has all changes of some tables, which is for ever if it has no leader. */
+    long reachMillis(int shard, PartitionSet tables, Dates dates) {
+        Led led = ledShards.get(shard);
+        return led == null ? Long.MAX_VALUE : dates.ageMillis(led.trims().highestIn(tables), led.nowMillis());
     }
 
     /** Returns whether a status was healthy, and nothing that was seen now says otherwise. */

@@ -2,13 +2,19 @@ package braid.monitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Keeping;
+import braid.catalog.RetentionRules;
 import braid.group.GroupProbe;
 import braid.group.GroupRouter;
+import braid.host.MemoryUse;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.PartitionSet;
+import braid.model.Table;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -19,9 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
@@ -29,9 +33,9 @@ final class LagRound {
     private static final int STREAMS_A_STEP = 256;
 
     /** A stream takes a few KiB while it is measured. */
-    private static final int HEAP_BYTES_A_STREAM = 32 << 10;
+    private static final int POOL_BYTES_A_STREAM = 2 << 10;
 
-    private record StreamOf(String feed, int stream) {}
+    private record StreamOf(String feed, int stream, boolean isKafka) {}
 
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
@@ -50,13 +54,13 @@ final class LagRound {
         this.sighting = sighting;
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
-        this.isAllLed =
-                IntStream.range(0, context.catalog().shards()).allMatch(shard -> sighting.leaderOf(shard) != null);
+        this.isAllLed = context.catalog().shardIds().stream().allMatch(shard -> sighting.leaderOf(shard) != null);
         long allStreams = context.catalog().feeds().stream()
                 .mapToLong(feed -> feed.homes().size())
                 .sum();
-        this.mostAtOnce =
-                context.host().heapBytes() / HEAP_BYTES_A_STREAM / Math.max(1, Math.min(allStreams, Limits.STREAMS));
+        this.mostAtOnce = context.host().memory().pool(MemoryUse.CACHES).limit()
+                / POOL_BYTES_A_STREAM
+                / Math.max(1, Math.min(allStreams, Limits.STREAMS));
     }
 
     /** Returns the groups by name. */
@@ -103,28 +107,50 @@ final class LagRound {
     private void record(GroupStatus group) {
         mostStreams = Math.max(mostStreams, group.streams().size());
         keep(new GroupProgress(
-                group.group(), group.streams().stream().map(this::withExpiry).toList(), ""));
+                group.group(),
+                group.streams().stream()
+                        .map(stream -> withExpiry(stream, group.group().kind() == Kind.KAFKA))
+                        .toList(),
+                ""));
     }
 
     private void keep(GroupProgress progress) {
         measured.add(MeasuredGroup.of(progress, context.stampMillis()));
     }
 
-    private GroupProgress.Stream withExpiry(StreamStatus stream) {
-        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
+    private GroupProgress.Stream withExpiry(StreamStatus stream, boolean isKafka) {
+        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream(), isKafka), this::keptMillis);
         return new GroupProgress.Stream(
                 stream, kept, counts.isExpiry(stream.lag().problem()));
     }
 
     private long keptMillis(StreamOf which) {
         Feed feed = context.catalog().feed(which.feed);
-        long retention = context.catalog().retentionMillis();
-        return feed == null
-                ? retention
-                : probe.shardsOf(feed, which.stream).stream()
-                        .map(sighting::keptMillis)
-                        .filter(Objects::nonNull)
-                        .reduce(Math::min)
-                        .orElse(retention);
+        if (feed == null) {
+            return context.catalog().retentionMillis();
+        }
+        long history = historyMillis(feed, which);
+        CompactionRules rules = which.isKafka && feed.isTable()
+                ? Keeping.of(context.catalog(), feed.id()).compaction()
+                : null;
+        // Beyond its tombstones, a consumer of a compacted topic gets no error, so this is its only warning.
+        return rules == null
+                ? history
+                : Math.min(
+                        Math.min(history, CompactionRules.FOR_EVER) + rules.tombstoneMillis(),
+                        rules.under(context.catalog().retentionMillis()).valueMillis());
+    }
+
+    private long historyMillis(Feed feed, StreamOf which) {
+        long retention = RetentionRules.shortestMillisOf(context.catalog(), feed);
+        if (!RetentionRules.limitsSizeOf(context.catalog(), feed)) {
+            return retention;
+        }
+        PartitionSet tables =
+                PartitionSet.ofTables(feed.tables().stream().mapToInt(Table::id).toArray());
+        return probe.shardsOf(feed, which.stream).stream()
+                .map(shard ->
+                        sighting.reachMillis(shard, tables, context.catalog().dates()))
+                .reduce(retention, Math::min);
     }
 }

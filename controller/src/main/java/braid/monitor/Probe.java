@@ -2,13 +2,14 @@ package braid.monitor;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.compaction.CompactionProtocol.ListValueTroubles;
+import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.Dates;
-import braid.model.Feed;
+import braid.model.ShardRange;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.monitor.ProbeProtocol.Led;
 import braid.monitor.ProbeProtocol.Outcome;
 import braid.monitor.ProbeProtocol.Seen;
@@ -61,7 +62,7 @@ final class Probe {
     CompletableFuture<Seen> look(int cellPartitions) {
         return cellPartitions > 0
                 ? CompletableFuture.completedFuture(traffic(cellPartitions))
-                : freeBytes().thenApply(this::health);
+                : freeBytes().thenCombine(context.peers().call(context.self(), new ListValueTroubles()), this::health);
     }
 
     CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
@@ -82,7 +83,8 @@ final class Probe {
                     context.counters().waits().catchUp(),
                     replicas().map(Probe::metricsOf).toList(),
                     cluster,
-                    context.counters().tenants().heaviest());
+                    context.counters().tenants().heaviest(),
+                    context.counters().stages().export());
         });
     }
 
@@ -127,10 +129,13 @@ final class Probe {
                 tallies.tables(),
                 tallies.feeds(),
                 List.of(),
-                false);
+                false,
+                "",
+                0,
+                List.of());
     }
 
-    private Seen health(long free) {
+    private Seen health(long free, ValueTroubles valueTroubles) {
         List<Shard> all = shards.all();
         List<String> groups = new ArrayList<>();
         List<Integer> crowded = new ArrayList<>();
@@ -154,16 +159,16 @@ final class Probe {
                         .sum(),
                 isCalm(),
                 describe(led()),
-                all.stream()
-                        .filter(shard -> !shard.logs().history().damage().isEmpty())
-                        .map(Shard::id)
-                        .toList(),
+                all.stream().filter(shards::hasDamage).map(Shard::id).toList(),
                 groups,
                 crowded,
                 List.of(),
                 List.of(),
                 context.counters().tenants().heaviest(),
-                context.counters().droppedProducers().anyInTheLastHour());
+                context.counters().droppedProducers().anyInTheLastHour(),
+                context.counters().kafkaRefusals().recent(),
+                (int) context.counters().get("cpu_percent"),
+                valueTroubles.all());
     }
 
     private boolean isCalm() {
@@ -171,7 +176,13 @@ final class Probe {
     }
 
     private List<Led> describe(List<Shard> led) {
-        return led.stream().map(shard -> new Led(shard.id(), keptMillis(shard))).toList();
+        return led.stream()
+                .map(shard -> new Led(
+                        shard.id(),
+                        keptMillis(shard),
+                        shard.logs().history().trims(),
+                        nowIn(shard) - context.catalog().dates().leadMillis()))
+                .toList();
     }
 
     /** Under heavy load memory holds less than the whole second, and the rate is that of the part that it holds. */
@@ -190,7 +201,7 @@ final class Probe {
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
     private long keptMillis(Shard shard) {
         Dates dates = context.catalog().dates();
-        long sinceTrim = dates.ageMillis(shard.logs().history().trimmedThrough(), nowIn(shard) - dates.leadMillis());
+        long sinceTrim = dates.ageMillis(shard.logs().history().trims().highest(), nowIn(shard) - dates.leadMillis());
         return Math.min(context.catalog().retentionMillis(), sinceTrim);
     }
 
@@ -210,19 +221,18 @@ final class Probe {
     }
 
     private long partitionsLed() {
-        List<Shard> led = led();
-        long partitions = 0;
-        for (Feed feed : catalog.feeds()) {
-            for (Shard shard : feed.isTable() ? led : List.<Shard>of()) {
-                long from = shard.id() * Table.SLOTS_PER_SHARD;
-                long[] range = feed.tables()
-                        .get(0)
-                        .partitionsIn(from, from + Table.SLOTS_PER_SHARD)
-                        .bounds();
-                partitions += range.length == 0 ? 0 : range[1] - range[0];
-            }
-        }
-        return partitions;
+        List<ShardRange> led = led().stream()
+                .map(shard -> catalog.shardMap().range(shard.id()))
+                .filter(Objects::nonNull)
+                .filter(ShardRange::isOpen)
+                .toList();
+        return catalog.tables().values().stream()
+                .flatMapToLong(table -> led.stream()
+                        .mapToLong(range -> table.tables()
+                                .get(0)
+                                .partitionsIn(range.from(), range.to())
+                                .size()))
+                .sum();
     }
 
     CompletableFuture<Outcome> count(Count count) {

@@ -1,7 +1,9 @@
 package braid.monitor;
 
+import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.TableStamps;
 import braid.protocol.MonitorProtocol.Summary;
 import braid.protocol.Use;
 import braid.shard.ShardProtocol.Count;
@@ -43,11 +45,14 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Tally> tables,
             List<Tally> feeds,
             List<Use> heaviest,
-            boolean droppedProducers)
+            boolean droppedProducers,
+            String kafkaRefusal,
+            int cpuPercent,
+            List<ValueTrouble> valueTroubles)
             implements Message {}
 
-    /** A shard that the node leads, and the age at which a change may be trimmed from it. */
-    record Led(int shard, long keptMillis) {}
+    /** A shard that the node leads, the least age at which a change may be trimmed from it, and its trims as of a time. */
+    record Led(int shard, long keptMillis, TableStamps trims, long nowMillis) {}
 
     /** The rates of one table's cells or one feed's streams, without those that are 0. */
     record Tally(int id, long busyPartitions, int[] keys, long[] rates) {}

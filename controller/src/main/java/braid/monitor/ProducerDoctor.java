@@ -4,12 +4,30 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.Severity;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Tells the operator of losses that cannot be told to their producers. */
+/** Tells the operator of what Kafka's protocol cannot tell its clients. */
 final class ProducerDoctor {
     private ProducerDoctor() {}
 
     static List<Finding> examine(HealthSample sighting) {
+        return Stream.concat(droppedRecords(sighting).stream(), refusals(sighting))
+                .toList();
+    }
+
+    private static Stream<Finding> refusals(HealthSample sighting) {
+        return sighting.nodes.stream()
+                .filter(seen -> !seen.kafkaRefusal().isEmpty())
+                .map(
+                        seen -> new Finding(
+                                Severity.NOTE,
+                                Ailment.KAFKA_CLIENT_REFUSED,
+                                "node " + seen.node(),
+                                "The Kafka client " + seen.kafkaRefusal(),
+                                "That is the cause if the client reports a failed authorization or a policy violation. The node's log has the other refusals."));
+    }
+
+    private static List<Finding> droppedRecords(HealthSample sighting) {
         return sighting.nodes.stream()
                 .filter(ProbeProtocol.Seen::droppedProducers)
                 .map(

@@ -43,7 +43,7 @@ final class TopicDoctor {
         List<Finding> findings = new ArrayList<>();
         feeds.stream()
                 .filter(feed -> feed.prefixes().isEmpty())
-                .collect(groupingBy(feed -> feed.layouts().get(0).streams(), TreeMap::new, toList()))
+                .collect(groupingBy(feed -> feed.topicLayout().streams(), TreeMap::new, toList()))
                 .forEach((partitions, topics) -> {
                     Set<String> apart = apartAmong(topics, partitions);
                     if (!apart.isEmpty()) {

@@ -1,7 +1,10 @@
 package braid.monitor;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RetentionRules;
 import braid.model.Feed;
+import braid.model.TableRetention;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.monitor.ProbeProtocol.Tally;
@@ -26,8 +29,10 @@ final class Traffic {
     final int cellPartitions;
     private final List<Seen> nodes;
     private final List<Feed> feeds;
+    private final Catalog catalog;
 
-    private Traffic(List<Seen> nodes, List<Feed> feeds, int cellPartitions) {
+    private Traffic(List<Seen> nodes, List<Feed> feeds, int cellPartitions, Catalog catalog) {
+        this.catalog = catalog;
         this.nodes = nodes;
         this.feeds = feeds;
         this.cellPartitions = cellPartitions;
@@ -44,7 +49,7 @@ final class Traffic {
                 .sum();
         int cellPartitions = (int) Math.max(1, (partitions + MAX_CELLS - 1) / MAX_CELLS);
         return HealthSample.ask(remoteQueries, sighting.leadingNodes(), new Look(cellPartitions))
-                .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions));
+                .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions, catalog));
     }
 
     /** Returns whether a sighting was calm and still holds. A leader knows of trouble with any of its followers. */
@@ -65,7 +70,8 @@ final class Traffic {
                             seen.node(), Arrays.stream(tally.rates()).sum(), Long::sum));
         }
         return sighting.nodes.stream()
-                .map(seen -> new NodeLoad(seen.node(), rates.getOrDefault(seen.node(), 0L), seen.freeBytes()))
+                .map(seen -> new NodeLoad(
+                        seen.node(), rates.getOrDefault(seen.node(), 0L), seen.freeBytes(), seen.cpuPercent()))
                 .toList();
     }
 
@@ -91,12 +97,15 @@ final class Traffic {
         long[] rates = sum(tallies, (partitions + cellPartitions - 1) / cellPartitions);
         int[] busy =
                 IntStream.range(0, rates.length).filter(cell -> rates[cell] > 0).toArray();
+        TableRetention own = RetentionRules.of(catalog, table.id());
         return new TableMap(
                 table.name(),
                 partitions,
                 tallies.stream().mapToLong(Tally::busyPartitions).sum(),
                 busy,
-                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray());
+                Arrays.stream(busy).mapToLong(cell -> rates[cell]).toArray(),
+                own.timeInWords(),
+                own.sizeInWords());
     }
 
     /** During a resize, another node's copy of the catalog may have more streams than this one's. */

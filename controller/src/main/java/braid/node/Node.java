@@ -3,16 +3,20 @@ package braid.node;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
+import braid.compaction.Compaction;
 import braid.config.NodeConfig;
 import braid.control.Control;
 import braid.fanout.Subscriptions;
 import braid.group.GroupRouter;
 import braid.host.Host;
 import braid.host.Loop;
+import braid.host.MemoryUse;
 import braid.link.Dispatcher;
+import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.link.TickClock;
+import braid.link.Versions;
 import braid.merge.Locator;
 import braid.merge.Mergers;
 import braid.monitor.Monitor;
@@ -25,9 +29,14 @@ import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
 import braid.peer.RoundMeter;
+import braid.placement.Fitness;
 import braid.protocol.StatsProtocol.GetStats;
+import braid.protocol.StatsProtocol.GetTrace;
 import braid.protocol.StatsProtocol.Stats;
+import braid.protocol.StatsProtocol.Trace;
+import braid.proxy.AddressNews;
 import braid.proxy.Proxy;
+import braid.proxy.ReaderRelocation;
 import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
 import braid.recovery.Forks;
@@ -37,6 +46,8 @@ import braid.shard.PrefixCounts;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import braid.topic.TopicService;
+import braid.upgrade.ClusterVersion;
+import braid.upgrade.Upgrader;
 import braid.upkeep.Upkeep;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -55,23 +66,29 @@ public final class Node {
     private final Monitor monitor;
     private final IsolationCheck reach;
 
-    private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
+    private Node(Host host, NodeConfig config, @Nullable Security security, Versions spoken) throws IOException {
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
+        ClusterVersion version = new ClusterVersion(host, spoken);
         CatalogCopy catalog = new CatalogCopy(host, config);
         Links links = new Links(
                 loop,
                 host.network(),
                 dispatcher,
-                () -> Hello.ofNode(
+                () -> new Hello(
+                        spoken.newest(),
+                        spoken.oldest(),
                         catalog.clusterOfFolder(),
                         config.id(),
+                        "",
                         shards().replicas().incarnation(),
+                        LinkProtocol.ANY_NODE,
                         Forks.of(catalog),
                         Forks.standingOf(catalog),
                         catalog.historyName(),
                         catalog.branch().formerName(),
-                        catalog.endedHistories()));
+                        catalog.endedHistories(),
+                        version.current()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         TickClock beat = new TickClock(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =
@@ -92,14 +109,15 @@ public final class Node {
         router = new Router(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile(), catalog::dates);
         Upkeep upkeep = new Upkeep(context);
-        OutgoingSubscriptions outgoingSubscriptions =
-                new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host.heapBytes());
+        OutgoingSubscriptions outgoingSubscriptions = new OutgoingSubscriptions(
+                dispatcher, context.counters().tenants(), host.memory().pool(MemoryUse.SUBSCRIPTIONS));
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
         new PrefixCounts(context, shards);
         Proxy proxy = new Proxy(context, router, shards);
         proxy.start();
+        new ReaderRelocation(loop, catalog, outgoingSubscriptions::readers, context.self()).start();
         TopicService.start(context, shards, proxy, reach);
         new Subscriptions(
                         context,
@@ -108,17 +126,24 @@ public final class Node {
                         new Mergers(context, incomingSubscriptions))
                 .start();
         RelayAssigner.start(context, router);
+        AddressNews.start(catalog, links);
         upkeep.start(shards);
+        Compaction.start(context, shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
+        new Fitness(context, shards.replicas(), catalog).start();
+        version.follow(catalog, shards, links);
+        new Upgrader(context, control.editor(), control.surveyor(), version).start(shards);
         access.manageWith(control.editor());
         monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
         counters.add("tick_micros", rounds::tickMicros);
         counters.add("links", links::count);
+        counters.add("memory_used_bytes", context.host().memory()::used);
+        counters.add("memory_budget_bytes", context.host().memory()::budget);
         counters.add("links_to_nodes", links::countToNodes);
         counters.add("partitions_examined_total", storage::partitionsExamined);
         counters.add("partition_reads_total", storage::partitionReads);
@@ -128,6 +153,10 @@ public final class Node {
         dispatcher.serve(
                 GetStats.class,
                 (link, get) -> CompletableFuture.completedFuture(new Stats(config.id(), counters.read())));
+        dispatcher.serve(
+                GetTrace.class,
+                (link, get) -> CompletableFuture.completedFuture(
+                        new Trace(counters.stages().export())));
         links.listen(config.listen());
     }
 
@@ -138,7 +167,13 @@ public final class Node {
 
     /** Does the same, and with {@code security} asks clients for tokens. The host's network must then have TLS. */
     public static Node start(Host host, NodeConfig config, @Nullable Security security) throws IOException {
-        return new Node(host, config, security);
+        return start(host, config, security, Versions.OF_THIS_RELEASE);
+    }
+
+    /** Does the same as a release that speaks other versions, so that a simulation can mix releases. */
+    public static Node start(Host host, NodeConfig config, @Nullable Security security, Versions spoken)
+            throws IOException {
+        return new Node(host, config, security, spoken);
     }
 
     public NodeContext context() {

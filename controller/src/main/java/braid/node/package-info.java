@@ -1,8 +1,8 @@
 /**
  * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
  *
- * <p>May use: protocol, access, catalog, config, control, fanout, group, merge, metadata, monitor, partition, peer,
- * proxy, recovery, replication, shard, topic, upkeep.
+ * <p>May use: protocol, access, catalog, compaction, config, control, fanout, group, merge, monitor, partition, peer,
+ * placement, proxy, recovery, replication, shard, topic, upgrade, upkeep.
  */
 @NullMarked
 package braid.node;

@@ -2,6 +2,7 @@ package braid.placement;
 
 import static java.util.stream.Collectors.joining;
 
+import braid.catalog.AdoptedVersion;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Card;
@@ -11,10 +12,12 @@ import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
 import braid.metadata.Census;
 import braid.metadata.ConsentWait;
+import braid.metadata.UsageMeter;
 import braid.model.Feed;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.AdminProtocol.Stalled;
 import braid.replication.Replica;
@@ -28,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class Assessment {
     private final Map<String, List<Integer>> shardsByTrouble = new LinkedHashMap<>();
 
     private final Map<Integer, List<Integer>> neededBy = new HashMap<>();
+    private final Map<Integer, UsageMeter.NodeUsage> usages = new HashMap<>();
     private final Map<Integer, Integer> held = new HashMap<>();
     private final Map<Integer, Integer> led = new HashMap<>();
     private @Nullable Map<Integer, List<Stalled>> streamsByShard;
@@ -53,6 +56,7 @@ public final class Assessment {
     private Assessment(CatalogCopy catalog, Census census) {
         this.catalog = catalog;
         this.census = census;
+        census.reports().forEach(report -> usages.put(report.node(), report.usage()));
         this.copies = Math.min(
                 ReplicaSets.COPIES,
                 catalog.members().stream().filter(Member::takesReplicas).count());
@@ -77,15 +81,15 @@ public final class Assessment {
     }
 
     /** Returns, by shard, the streams that cannot advance without it. */
-    public static Map<Integer, List<Stalled>> streamsByShard(List<Feed> feeds) {
+    public static Map<Integer, List<Stalled>> streamsByShard(Catalog catalog) {
         Map<Integer, List<Stalled>> byShard = new HashMap<>();
-        for (Feed feed : feeds) {
+        for (Feed feed : catalog.feeds()) {
             Map<Integer, List<Integer>> streams = new HashMap<>();
             List<BitSet> shardsOf =
                     Stream.generate(BitSet::new).limit(feed.streams()).toList();
-            feed.markShards(feed.layout(), shardsOf::get);
+            feed.markShards(feed.layout(), catalog.shardMap(), shardsOf::get);
             for (int stream = 0; stream < feed.streams(); stream++) {
-                shardsOf.get(stream).set(feed.homes().get(stream));
+                shardsOf.get(stream).set(catalog.shardMap().now().shardAt(feed.homeSlot(stream)));
                 for (int shard : shardsOf.get(stream).stream().toArray()) {
                     streams.computeIfAbsent(shard, key -> new ArrayList<>()).add(stream);
                 }
@@ -111,10 +115,18 @@ public final class Assessment {
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
-        boolean available = catalog.charter().formed()
-                && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
+        boolean available =
+                catalog.charter().formed() && catalog.shardIds().stream().allMatch(this::takesWrites);
         return new ClusterStatus(
-                catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems, catalog.settings());
+                catalog.cluster(),
+                available,
+                problems.isEmpty(),
+                nodes,
+                shards,
+                problems,
+                catalog.settings(),
+                RecentMoves.of(catalog),
+                AdoptedVersion.in(catalog));
     }
 
     private boolean takesWrites(int shard) {
@@ -156,7 +168,14 @@ public final class Assessment {
                 led.getOrDefault(node, 0),
                 neededBy.getOrDefault(node, List.of()),
                 catalog.ignoredIn(card),
-                census.isDiskHung(node) && !census.isDiskFull(node));
+                census.isDiskHung(node) && !census.isDiskFull(node),
+                workOf(node),
+                census.versionOf(node));
+    }
+
+    private @Nullable NodeWork workOf(int node) {
+        UsageMeter.NodeUsage usage = usages.get(node);
+        return usage == null ? null : new NodeWork(usage.cpuPercent(), usage.writtenBytes(), usage.sentBytes());
     }
 
     private ShardStatus assess(Holding holding) {
@@ -175,10 +194,23 @@ public final class Assessment {
         }
         if (leader == null) {
             return new ShardStatus(
-                    shard, Replica.NO_LEADER, holding.replicas(), holding.target(), waitingFor, stalledBy(shard));
+                    shard,
+                    Replica.NO_LEADER,
+                    holding.replicas(),
+                    holding.target(),
+                    waitingFor,
+                    stalledBy(shard),
+                    catalog.shardMap().isOpen(shard));
         }
         led.merge(leader.leader(), shard == Catalog.SHARD ? 0 : 1, Integer::sum);
-        return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of());
+        return new ShardStatus(
+                shard,
+                leader.leader(),
+                holding.replicas(),
+                holding.target(),
+                waitingFor,
+                List.of(),
+                catalog.shardMap().isOpen(shard));
     }
 
     /** A leader may not have noticed yet that a follower is down. And a node that is silent now may only have stalled. */
@@ -288,7 +320,7 @@ public final class Assessment {
 
     private List<Stalled> stalledBy(int shard) {
         if (streamsByShard == null) {
-            streamsByShard = streamsByShard(catalog.feeds());
+            streamsByShard = streamsByShard(catalog);
         }
         return streamsByShard.getOrDefault(shard, List.of());
     }

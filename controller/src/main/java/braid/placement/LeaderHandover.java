@@ -6,10 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.link.Futures;
+import braid.link.Link;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.ControlProtocol.Leaving;
 import braid.peer.NodeContext;
-import braid.raft.FollowerView;
 import braid.replication.Replica;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -23,14 +23,8 @@ public final class LeaderHandover {
     /** A follower that is this close catches up within the transfer, so writes hardly wait. */
     private static final long CLOSE_ENTRIES = 16;
 
-    /** A node that has just started gets a moment to warm up before it leads again. */
-    private static final int STEADY_TICKS = 2;
-
     /** A slow leader's own handover may be stuck in its queues. Its followers then give it up, a few times at most. */
     private static final Set<Integer> DESERTING_TICKS = Set.of(4, 5, 8, 9);
-
-    /** A node that still copies some shards has no disk or time to spare for leading others. This outlasts a tick. */
-    private static final long COPYING_MICROS = 400_000;
 
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
@@ -42,9 +36,9 @@ public final class LeaderHandover {
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
-    private final Map<Integer, Integer> ticksFit = new HashMap<>();
+
     private final Map<Integer, Integer> ticksUnderSlowLeader = new HashMap<>();
-    private final Map<Integer, Long> copyingUntil = new HashMap<>();
+
     private final Map<Integer, Long> leavingUntil = new HashMap<>();
     private boolean leaving;
     private int unansweredPeers;
@@ -66,17 +60,10 @@ public final class LeaderHandover {
         int shard = replica.shard();
         Holding holding = catalog.holding(shard);
         desertIfSlow(replica);
-        for (FollowerView follower : replica.followers()) {
-            if (!follower.trusted() && replica.members().isVoter(follower.node())) {
-                copyingUntil.put(follower.node(), context.loop().nowMicros() + COPYING_MICROS);
-            }
-        }
+
         if (leaving || catalog.isAvoided(context.self())) {
             passOn(replica);
-        } else if (holding == null || !isFit(replica, preferredFor(holding)) || isCopying(preferredFor(holding))) {
-            ticksFit.remove(shard);
-        } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
-            ticksFit.remove(shard);
+        } else if (holding != null && isFit(replica, preferredFor(holding)) && wantsWork(preferredFor(holding))) {
             replicas.transferLeadership(shard, preferredFor(holding));
         }
     }
@@ -143,8 +130,9 @@ public final class LeaderHandover {
         }
     }
 
-    private boolean isCopying(int node) {
-        return context.loop().nowMicros() < copyingUntil.getOrDefault(node, Long.MIN_VALUE);
+    private boolean wantsWork(int node) {
+        Link link = context.peers().to(node);
+        return link != null && link.wantsWork();
     }
 
     private int preferredFor(Holding holding) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,6 +53,9 @@ public final class ReplicaAssigner {
     private final Surveyor surveyor;
     private final Map<Integer, Long> filledAt = new HashMap<>();
     private int nodesSeen = Integer.MAX_VALUE;
+    /** The {@link Balancer} goes first when a node is drained, since its move copies nothing. */
+    private long drainingSeen;
+
     private long gatherUntil = Long.MIN_VALUE;
     private long plannedVersion = Stamps.NONE;
     private long planAgainAt = Long.MAX_VALUE;
@@ -76,6 +80,13 @@ public final class ReplicaAssigner {
             gatherUntil = now + GATHER_MICROS;
         }
         nodesSeen = catalog.nodes();
+        if (catalog.version() != plannedVersion && context.config().followsLoad()) {
+            long draining = catalog.members().stream()
+                    .filter(member -> member.duty() == Schema.Duty.DRAINING)
+                    .count();
+            gatherUntil = draining > drainingSeen ? now + GATHER_MICROS : gatherUntil;
+            drainingSeen = draining;
+        }
         if (!catalog.charter().formed()
                 || now < gatherUntil
                 || (catalog.version() == plannedVersion && now < planAgainAt)) {
@@ -116,12 +127,26 @@ public final class ReplicaAssigner {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> filled = Set.copyOf(filledAt.keySet());
+        Function<List<Holding>, PlacementPlanner> planner =
+                some -> new PlacementPlanner(members, some, isFit, isLed, filled::contains);
+        List<Holding> withoutWrites = holdings.stream()
+                .filter(holding -> holding.shard() < catalog.shards()
+                        && !catalog.shardMap().isOpen(holding.shard()))
+                .toList();
         return context.host()
                 .worker(PlacementPlanner.WORKER)
                 .submit(() -> new Plan(
                         members,
                         holdings,
-                        new PlacementPlanner(members, holdings, isFit, isLed, filled::contains).plan()));
+                        context.config().followsLoad()
+                                ? repairOrSpread(planner.apply(holdings), planner.apply(withoutWrites))
+                                : planner.apply(holdings).plan()));
+    }
+
+    /** The {@link Balancer} evens out the writes, and copies nothing. So only the shards that keep groups and intakes are spread by count. */
+    private static List<Holding> repairOrSpread(PlacementPlanner ofAll, PlacementPlanner ofFounding) {
+        List<Holding> repairs = ofAll.repairs();
+        return repairs.isEmpty() ? ofFounding.plan() : repairs;
     }
 
     /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */

@@ -58,6 +58,9 @@ public final class SlowCheck {
     private long looks;
     private boolean marking;
 
+    /** Until this look, the node tries to have itself marked for a jam. */
+    private long jammedUntil;
+
     private boolean avoided;
     private long spells;
     private long calmSince;
@@ -77,6 +80,7 @@ public final class SlowCheck {
         context.counters().add("slow_spells_total", () -> spells);
         context.counters().add("wrong_doubts_total", context.peers()::wrongDoubts);
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
+        context.peers().onLost(node -> noteJam());
     }
 
     /** Returns whether this node has been calm for as long as a first mark lasts, and is avoided only because it has relapsed before. */
@@ -101,6 +105,7 @@ public final class SlowCheck {
         }
         judgeAll();
         followOwnMark();
+        markIfJammed();
     }
 
     private void ask(int node) {
@@ -149,6 +154,20 @@ public final class SlowCheck {
                     mark(new MarkSlow(suspect.node(), evidence));
                 }
             });
+        }
+    }
+
+    /** Several links that jam together do so at this end. The node's work has then left already, so no figures would show it. */
+    private void noteJam() {
+        if (context.peers().jammed().size() > 1 && meter.read().excusedMicros() < DelayMeter.LOOK_MICROS) {
+            jammedUntil = looks + LOOKS_FRESH;
+            markIfJammed();
+        }
+    }
+
+    private void markIfJammed() {
+        if (looks < jammedUntil && replicaSets.stream().flatMap(Set::stream).noneMatch(catalog::isAvoided)) {
+            mark(new MarkSlow(context.self(), "What it sent to several nodes began to queue for tenths of a second."));
         }
     }
 

@@ -20,9 +20,9 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Fences;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Hands out the ids of tables and feeds. A catalog that was forced back to life may have lost the last ones, while shards
@@ -98,8 +98,9 @@ public final class Ids {
         if (lastIn(catalog).epoch == epoch) {
             return completedFuture(null);
         }
-        return Futures.all(IntStream.range(0, catalog.shards())
-                        .mapToObj(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
+        List<Integer> asked = catalog.shardIds();
+        return Futures.all(asked.stream()
+                        .map(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))
                         .toList())
                 .exceptionally(error -> {
                     throw new BraidException(
@@ -108,6 +109,10 @@ public final class Ids {
                                     + Futures.cause(error).getMessage());
                 })
                 .thenCompose(answers -> editor.edit(draft -> {
+                    if (!asked.containsAll(catalog.shardIds())) {
+                        throw new BraidException(
+                                ErrorCode.BUSY, "Partitions have moved while the shards were asked for their ids.");
+                    }
                     Last last = lastIn(catalog);
                     if (last.epoch != epoch && catalog.charter().epoch() == epoch) {
                         int table = answers.stream().mapToInt(LastTable::table).reduce(last.table, Math::max);
@@ -142,8 +147,13 @@ public final class Ids {
                 || Succession.of(catalog, shard.id()).lacks(shard.replica().term())) {
             throw justRecovered();
         }
-        return shard.close(Stamps.NONE)
-                .thenApply(closed -> new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers())));
+        return shard.close(Stamps.NONE).thenApply(closed -> {
+            if (shard.span().hasEnded() && catalog.shardMap().isOpen(shard.id())) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "The successors of shard " + shard.id() + " are not on record yet.");
+            }
+            return new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers()));
+        });
     }
 
     private Last prepared() {

@@ -211,14 +211,15 @@ public final class LeftOutFolder {
         return new Named(id, UNNAMED + id, present != null || !catalogWasRecovered);
     }
 
-    /** Besides a replica of an era that has ended, that is one of a higher era for which the node has stopped. */
+    /** Besides a replica of an era that has ended, that is one of a higher era or a {@linkplain LostSuccessors lost successor} for which the node has stopped. */
     private boolean isLeftOut(StoredShard replica) {
         long term = replica.log().term();
         Comparison comparison = comparisons.get(replica.log().shard());
         Succession succession = successionOf(replica);
         boolean stoppedFor = comparison != null
-                && Eras.of(comparison.term()) != Eras.of(term)
-                && (term < comparison.term() || succession.lacks(term));
+                && (!facts.containsKey(Schema.HOLDING.key(replica.log().shard()))
+                        || (Eras.of(comparison.term()) != Eras.of(term)
+                                && (term < comparison.term() || succession.lacks(term))));
         return replica.log().end().index() > 0 && (succession.hasEnded(term) || stoppedFor);
     }
 

@@ -74,6 +74,11 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
      */
     @Tag(359)
     record LastStart(
-            long coldStartAfter, long shared, LogMarks.@Nullable Restore restore, long closed, RecoveryNote note)
+            long coldStartAfter,
+            long shared,
+            LogMarks.@Nullable Restore restore,
+            long closed,
+            RecoveryNote note,
+            boolean hasInherited)
             implements Message {}
 }

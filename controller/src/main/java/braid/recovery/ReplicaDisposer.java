@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class ReplicaDisposer {
     private final Surveyor surveyor;
     private final CatalogSync spreader;
     private final LogComparer comparer;
+    private final LostSuccessors lostSuccessors;
     private final Consent consent;
     private final ConsentWaits waits;
 
@@ -67,6 +69,7 @@ public final class ReplicaDisposer {
     private final Map<Integer, Long> overruled = new HashMap<>();
 
     private final long startedMicros;
+    private @Nullable BraidException joinRefusal;
     private boolean stopping;
     private boolean asking;
     private boolean freeing;
@@ -84,6 +87,7 @@ public final class ReplicaDisposer {
         this.surveyor = surveyor;
         this.spreader = spreader;
         this.comparer = new LogComparer(shards, context.peers());
+        this.lostSuccessors = new LostSuccessors(catalog, context.leaders());
         this.consent = new Consent(context.host());
         this.waits = new ConsentWaits(context.self(), context.loop(), context.leaders(), catalog);
         this.startedMicros = context.loop().nowMicros();
@@ -104,6 +108,7 @@ public final class ReplicaDisposer {
 
     /** Stops a node that may not join. One that was removed first compares its left-out replicas, or they could never be salvaged. */
     public void stopAsRefused(BraidException refusal) {
+        joinRefusal = refusal;
         var unused = catalog.refresh()
                 .thenCompose(fresh -> {
                     List<Integer> due =
@@ -149,7 +154,7 @@ public final class ReplicaDisposer {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
-                .filter(replica -> isUnwanted(replica) || isUnrecorded(replica))
+                .filter(replica -> isUnwanted(replica) || isUnrecorded(replica) || lostSuccessors.mayInclude(replica))
                 .map(ReplicaStatus::shard)
                 .toList();
         if (due.isEmpty()) {
@@ -168,8 +173,10 @@ public final class ReplicaDisposer {
         return catalog.hasBeenCurrent()
                 && (rejoining || context.loop().nowMicros() - startedMicros > LEAST_CONSENT_MICROS)
                 && replicas.statuses().stream()
-                        .noneMatch(replica ->
-                                isLeftOut(replica) || isUnrecorded(replica) || isBeingTakenOver(replica.shard()));
+                        .noneMatch(replica -> isLeftOut(replica)
+                                || isUnrecorded(replica)
+                                || lostSuccessors.mayInclude(replica)
+                                || isBeingTakenOver(replica.shard()));
     }
 
     /**
@@ -178,6 +185,7 @@ public final class ReplicaDisposer {
      */
     private CompletableFuture<?> dispose(List<Integer> due, boolean wholly) {
         return catalog.refresh()
+                .thenCompose(current -> lostSuccessors.confirm(replicas.statuses()))
                 .handle((done, behind) -> behind == null)
                 .thenCompose(fresh -> (wholly ? catalog.save() : completedFuture(null))
                         .thenCompose(saved -> surveyor.survey(due.stream()
@@ -232,6 +240,10 @@ public final class ReplicaDisposer {
     /** Yields nothing while no node is seen to hold the shard's present history. */
     private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
         int shard = leftOut.shard();
+        if (lostSuccessors.include(leftOut)) {
+            return completedFuture(Optional.of(new Comparison(
+                    shard, presentTerm(shard), comparer.hasChanges(leftOut) ? Stamps.NONE : Comparison.ALL)));
+        }
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
             return completedFuture(Optional.empty());
@@ -267,19 +279,14 @@ public final class ReplicaDisposer {
             return;
         }
         List<Comparison> toKeep = compared.stream()
-                .filter(each -> each.isLacking() && !consent.covers(each, replicas.isDiskFull()))
+                .filter(each -> each.isLacking() && !consent.covers(each, lastRecovery()))
                 .toList();
-        List<ReplicaStatus> uncompared = replicas.statuses().stream()
-                .filter(replica -> isLeftOut(replica)
-                        || isBeingGivenUp(catalog, context.self(), replica)
-                        || hasYetToHearOfItsEra(replica))
-                .filter(replica -> compared.stream().noneMatch(each -> each.shard() == replica.shard()))
-                .toList();
+        List<ReplicaStatus> uncompared = uncompared(compared);
         boolean keepsAll =
                 !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
         List<Comparison> toDiscard = compared.stream()
-                .filter(each -> each.isLacking() ? consent.covers(each, replicas.isDiskFull()) : !keepsAll)
-                .filter(each -> isWholeElsewhere(each.shard(), census))
+                .filter(each -> each.isLacking() ? consent.covers(each, lastRecovery()) : !keepsAll)
+                .filter(each -> catalog.holding(each.shard()) == null || isWholeElsewhere(each.shard(), census))
                 .toList();
         for (Comparison each : toDiscard) {
             makeRoom(each.shard());
@@ -292,22 +299,56 @@ public final class ReplicaDisposer {
         }
     }
 
-    /** Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. */
+    private List<ReplicaStatus> uncompared(List<Comparison> compared) {
+        return replicas.statuses().stream()
+                .filter(replica -> isLeftOut(replica)
+                        || isBeingGivenUp(catalog, context.self(), replica)
+                        || lostSuccessors.mayInclude(replica)
+                        || hasYetToHearOfItsEra(replica))
+                .filter(replica -> compared.stream()
+                        .noneMatch(each -> each.shard() == replica.shard() && each.term() == presentTerm(each.shard())))
+                .toList();
+    }
+
+    /**
+     * Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. A salvage holds the
+     * comparisons against the last copy of the catalog, so the node runs on if that has come to leave out more in the meantime.
+     */
     private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
         stopping = true;
         BraidException why = conflict(lacking, census);
-        if (replicas.isDiskFull()) {
-            consent.askWithoutRoom();
-        }
+        CompletableFuture<Boolean> marked =
+                replicas.isDiskFull() ? consent.askWithoutRoom(lastRecovery()) : completedFuture(false);
         CompletableFuture<Boolean> saved =
                 catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
         CompletableFuture<Boolean> both =
-                CompletableFuture.allOf(saved, waits.report(lacking)).handle((done, refusal) -> true);
+                CompletableFuture.allOf(marked, saved, waits.report(lacking)).handle((done, refusal) -> true);
         BraidException unsaved = new BraidException(
                 why.code(),
                 why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
         var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, both, false)
-                .thenRun(() -> context.loop().fail(saved.getNow(false) ? why : unsaved));
+                .thenRun(() -> {
+                    if (!saved.getNow(false)) {
+                        context.loop().fail(unsaved);
+                    } else if (uncompared(compared).isEmpty()) {
+                        context.loop().fail(why);
+                    } else {
+                        cancelStop();
+                    }
+                });
+    }
+
+    /** The operator has not seen the comparisons that were just saved, so no consent may cover them. */
+    private void cancelStop() {
+        stopping = false;
+        var unused = consent.askFor(List.copyOf(consent.shown()));
+        if (joinRefusal != null) {
+            stopAsRefused(joinRefusal);
+        }
+    }
+
+    private int lastRecovery() {
+        return catalog.checksumOfRecovery(catalog.recoveries().size());
     }
 
     private void makeRoom(int shard) {
@@ -323,7 +364,11 @@ public final class ReplicaDisposer {
     private void discard(int shard) {
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
         rejoining = true;
-        Holding holding = requireNonNull(catalog.holding(shard));
+        Holding holding = catalog.holding(shard);
+        if (holding == null) {
+            replicas.remove(shard);
+            return;
+        }
         if (isOverruled(requireNonNull(replicas.status(shard)))) {
             replicas.removeOverruled(shard, presentTerm(shard), Members.of(holding.replicas()));
         }
@@ -337,13 +382,17 @@ public final class ReplicaDisposer {
     private boolean isUnwanted(ReplicaStatus replica) {
         Holding holding = catalog.holding(replica.shard());
         boolean stillNeeded = replica.inTouch() && replica.members().isVoter(context.self());
-        return holding != null
-                && !isBeingTakenOver(replica.shard())
-                && (isLeftOut(replica) || !(stillNeeded || holding.nodes().contains(context.self())));
+        return holding == null
+                ? lostSuccessors.include(replica)
+                : !isBeingTakenOver(replica.shard())
+                        && (isLeftOut(replica)
+                                || !(stillNeeded || holding.nodes().contains(context.self())));
     }
 
     private boolean isLeftOut(ReplicaStatus replica) {
-        return isBefore(replica, presentTerm(replica.shard())) || isOverruled(replica);
+        return isBefore(replica, presentTerm(replica.shard()))
+                || isOverruled(replica)
+                || lostSuccessors.include(replica);
     }
 
     /** Returns whether a replica's era is above the shard's only by its number. Up to release 0.4.0, that was a count. */
@@ -417,16 +466,33 @@ public final class ReplicaDisposer {
                         .anyMatch(recovery -> recovery.keptIn(shard) < comparer.lastChangeIn(leftOut));
     }
 
+    /** Must be done before {@link #requireCatalogDispensable} refuses, since the operator may then stop the node at once. */
+    CompletableFuture<Boolean> askForConsentToCatalog() {
+        return lostWithoutConsent().isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : consent.askAlsoFor(wholeCatalog());
+    }
+
+    private Comparison wholeCatalog() {
+        return new Comparison(Catalog.SHARD, presentTerm(Catalog.SHARD), Stamps.NONE);
+    }
+
+    private List<String> lostWithoutConsent() {
+        ReplicaStatus own = replicas.status(Catalog.SHARD);
+        return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftOut(own)
+                ? List.of()
+                : onlyInOwnCatalog();
+    }
+
     /** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
     void requireCatalogDispensable() {
-        ReplicaStatus own = replicas.status(Catalog.SHARD);
-        List<String> lacking = consent.isGiven() || own == null || !isLeftOut(own) ? List.of() : onlyInOwnCatalog();
+        List<String> lacking = lostWithoutConsent();
         if (!lacking.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("Nothing was changed: node %d has a catalog that an earlier recovery has left out, and these would be lost: %s."
                                     + " Stop it, and see 'braid node salvage FOLDER'. To give them up, start it with an empty file named"
-                                    + " %s in its data folder. See 'Two histories' in docs/nodes.md.")
+                                    + " %s in its data folder. See 'Salvage lost changes' in docs/recovery.md.")
                             .formatted(
                                     context.self(), lacking.stream().limit(10).collect(joining("; ")), Consent.FILE));
         }
@@ -509,7 +575,7 @@ public final class ReplicaDisposer {
                 ("This node has changes of %s that the cluster lacks since a forced recovery, and that may have been acknowledged."
                                 + " The cluster's history is on nodes %s, and this node's is kept. 'braid node salvage FOLDER' gets the"
                                 + " changes out. To give them up, create an empty file named %s in the data folder and start the"
-                                + " node. See 'Two histories' in docs/nodes.md.")
+                                + " node. See 'Salvage lost changes' in docs/recovery.md.")
                         .formatted(Words.shards(lacking), holders, Consent.FILE));
     }
 }

@@ -2,6 +2,7 @@ package braid.recovery;
 
 import static braid.protocol.Arguments.require;
 
+import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
@@ -30,6 +31,9 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,10 +96,12 @@ public final class Restores {
     }
 
     private void look() {
-        Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
+        Runnable again = () -> context.loop().scheduleAbout(LOOK_MICROS, this::look);
         if ((catalog.hasNamedRestore() && editor.isLeading())
                 || shards.all().stream()
-                        .anyMatch(shard -> shard.isHeld() && shard.replica().isLeader())) {
+                        .anyMatch(shard -> shard.isHeld()
+                                && catalog.holding(shard.id()) != null
+                                && shard.replica().isLeader())) {
             Futures.whenDone(
                     context.loop(),
                     context.leaders().callOnce(new RestoreNoticed()),
@@ -107,13 +113,18 @@ public final class Restores {
     }
 
     private static CompletableFuture<LastStart> lastStartOf(Shard shard) {
+        if (shard.span().hasUnknownSuccessors()) {
+            return Futures.refused(
+                    ErrorCode.UNAVAILABLE, "The catalog is getting back the successors of shard " + shard.id() + ".");
+        }
         return shard.closeForRecord()
                 .thenApply(closed -> new LastStart(
                         shard.marks().coldStartAfter(),
                         shard.marks().sharedAtColdStart(),
                         shard.marks().restore(),
                         closed,
-                        RecoveryNote.in(shard.registers())));
+                        RecoveryNote.in(shard.registers()),
+                        shard.span().hasBegunInLog()));
     }
 
     private CompletableFuture<Done> recordNoticed() {
@@ -154,8 +165,10 @@ public final class Restores {
             if (!request.preview() && !isRecorded(request.ticket())) {
                 record(draft, starts, running, request.ticket());
             }
-            long kept =
-                    starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow();
+            long kept = starts.values().stream()
+                    .mapToLong(LastStart::coldStartAfter)
+                    .max()
+                    .orElseThrow();
             return new Restored(kept, catalog.dates().millisOf(kept));
         }));
     }
@@ -166,20 +179,34 @@ public final class Restores {
                 context.loop(),
                 NOTE_MICROS,
                 () -> askAll().thenAccept(starts -> {
-                    for (int shard = 0; shard < starts.size(); shard++) {
-                        if (starts.get(shard).note().records().size()
+                    for (Map.Entry<Integer, LastStart> start : starts.entrySet()) {
+                        if (start.getValue().note().records().size()
                                 < catalog.recoveries().size()) {
                             throw new BraidException(
-                                    ErrorCode.UNAVAILABLE, "Shard " + shard + " has not heard of the restore yet.", 50);
+                                    ErrorCode.UNAVAILABLE,
+                                    "Shard " + start.getKey() + " has not heard of the restore yet.",
+                                    50);
                         }
                     }
                 }));
     }
 
-    private CompletableFuture<List<LastStart>> askAll() {
-        return Futures.all(IntStream.range(0, catalog.shards())
-                .mapToObj(shard -> context.leaders().call(new ReadLastStart(shard)))
-                .toList());
+    private CompletableFuture<SortedMap<Integer, LastStart>> askAll() {
+        SortedMap<Integer, LastStart> starts = new TreeMap<>();
+        return Futures.all(shardsWithReplicas().stream()
+                        .map(shard -> context.leaders()
+                                .call(new ReadLastStart(shard))
+                                .thenAccept(start -> starts.put(shard, start)))
+                        .toList())
+                .thenApply(all -> starts);
+    }
+
+    /** That includes the successors of a move that is under way. */
+    private List<Integer> shardsWithReplicas() {
+        return catalog.holdings().stream()
+                .map(Schema.Holding::shard)
+                .filter(shard -> shard != Catalog.SHARD)
+                .toList();
     }
 
     /**
@@ -187,20 +214,27 @@ public final class Restores {
      *
      * @param running the cluster's nodes if an operator announces the restore afterwards, and otherwise none
      */
-    private void record(Draft draft, List<LastStart> starts, List<Integer> running, long ticket) {
+    private void record(Draft draft, SortedMap<Integer, LastStart> starts, List<Integer> running, long ticket) {
         boolean announced = !running.isEmpty();
         if (!announced && !catalog.hasNamedRestore()) {
             return;
         }
-        if (!starts.stream().allMatch(start -> start.note().isKnownTo(catalog))) {
+        if (!starts.keySet().containsAll(shardsWithReplicas())
+                || !starts.values().stream().allMatch(start -> start.note().isKnownTo(catalog))) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
         }
         List<Long> kept = new ArrayList<>();
         List<Long> recordedAt = new ArrayList<>();
         List<Integer> noticedIn = new ArrayList<>();
-        for (int shard = 0; shard < starts.size(); shard++) {
+        for (int shard = 0; shard <= starts.lastKey(); shard++) {
             LastStart start = starts.get(shard);
+            if (start == null) {
+                kept.add(Recovery.SPARED);
+                noticedIn.add(0);
+                recordedAt.add(Stamps.NONE);
+                continue;
+            }
             LogMarks.Restore restore = start.restore();
             long stamp = Recovery.SPARED;
             int termId = 0;
@@ -231,7 +265,11 @@ public final class Restores {
                     "Recording a restore, which keeps all up to {}",
                     catalog.dates().timeOf(restore.stamp()));
             draft.put(
-                    new Forced(0, restore, context.self(), List.of(), ticket),
+                    new Forced(0, restore, context.self(), List.of(), ticket)
+                            .amid(
+                                    catalog.shardMap(),
+                                    shard -> !(starts.containsKey(shard)
+                                            && starts.get(shard).hasInherited())),
                     catalog.recoveries().size());
         }
     }

@@ -2,6 +2,7 @@ package braid.recovery;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.DroppedTables;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
@@ -55,7 +56,8 @@ record Succession(List<Step> steps) {
                             : all.get(all.size() - 1).keptIn(shard),
                     catalog.epoch(),
                     catalog.version(),
-                    catalog.tables().keySet().stream().reduce(0, Math::max));
+                    catalog.tables().keySet().stream()
+                            .reduce(DroppedTables.in(catalog).ids().tables().reduce(0, Math::max), Math::max));
         }
     }
 

@@ -41,6 +41,10 @@ public final class Layouts {
                     table.partitions() - 1,
                     span.first(),
                     span.last());
+            require(
+                    !table.pinned() || span.first() == span.last() || span.last() < table.ranges(),
+                    "The partitions that '%s' has gained do not lie in a row. Name them one by one.",
+                    table.name());
             long last = table.slotOf(span.last());
             ranges.give(table.slotOf(span.first()), endOfGap(slots, last + 1), move.to());
         }

@@ -33,6 +33,7 @@ import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.TopicAdminProtocol.MeasurePartitions;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -156,17 +157,28 @@ final class HiddenFeedsTest {
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
                         "OpenSession",
+                        "CheckSaved",
                         "GetTicket",
                         "GetStatus",
                         "CheckReady",
                         "FindBrokers",
                         "NewProducer",
                         "GetStats",
+                        "GetTrace",
                         "WhoAmI",
+                        // Their samples name no table. Each table that they name needs a right, as below.
+                        "ListKeptTables",
+                        "ReadRetentions",
+                        "MeasurePartitions",
                         // Cut down to the token's rights.
                         "Produce",
                         "ListFeeds",
                         "ListGroups");
+        assertThat(isForbidden(nobody.admin().tablesKeepingLatest(List.of("wages"))))
+                .isTrue();
+        assertThat(isForbidden(nobody.admin().retentionsOf(List.of("wages")))).isTrue();
+        assertThat(isForbidden(nobody.call(new MeasurePartitions(List.of("wages")))))
+                .isTrue();
     }
 
     @Test

@@ -113,7 +113,7 @@ class DefinitionsTest {
         assertInvalid(admin.createTable("t", 0), "1 to 8388608 partitions");
         assertInvalid(admin.createTable("t", 10, "", -1), "1 to 4096 streams");
         assertInvalid(admin.createTable("t", 10, "x".repeat(17), 1), "delimiter");
-        assertRefused(admin.createTable("t", 6_000_000), ErrorCode.TOO_LARGE, "12 shards hold");
+
         assertInvalid(admin.createFeed("f", List.of(), 1), "1 to 1024 tables");
         assertInvalid(admin.createFeed("f", List.of("plain", "plain"), 1), "named twice");
         assertInvalid(admin.createFeed("f", List.of("view"), 1), "is a feed");

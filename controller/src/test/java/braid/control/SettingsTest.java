@@ -154,7 +154,7 @@ class SettingsTest {
 
     @Test
     void theFileOfTheLastNodeToBeUpgradedCountsToo() {
-        form(cluster, WEEK, WEEK, WEEK);
+        form(cluster, Policy.DEFAULT, Policy.DEFAULT, Policy.DEFAULT);
         start(cluster, 3, WEEK);
         cluster.awaitStatus(status -> status.healthy() && status.nodes().size() == 4);
         stopWithoutSettings(4);
@@ -163,7 +163,9 @@ class SettingsTest {
         assertThat(cluster.status().settings()).isEqualTo(Policy.DEFAULT.asSettings());
 
         start(cluster, 3, WEEK);
+        cluster.world.runUntil(() -> cluster.copy(3).member(3).card().configured() != null);
 
+        assertThat(cluster.copy(3).settings()).isEqualTo(WEEK.asSettings());
         assertThat(cluster.awaitReady().settings()).isEqualTo(WEEK.asSettings());
     }
 

@@ -93,6 +93,22 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
     }
 
+    /** Release 0.5.0 made no such file, and a full disk can make none. */
+    @Test
+    void norOnAFullDiskThatLacksTheFileThatSaysSo() throws IOException {
+        cluster.host(1).disk().delete("no-consent-asked");
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.host(1).disk().fill(100_000);
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"db1:7400", "db1:7500"})
     void aNodeThatWasRemovedMeanwhileCanBeSalvaged(String address) {
@@ -113,6 +129,31 @@ class ConsentTest {
         StoppedNodes.giveUp(cluster, 1);
         cluster.runFor(5_000);
         assertThat(cluster.refusals.get("db1")).hasMessageContaining("was removed");
+    }
+
+    @Test
+    void aStopWithoutAnyRoomIsRememberedForOneStartAndForNoLaterRecovery() throws IOException {
+        cluster.kill(1);
+        var host = cluster.host(1);
+        host.restart();
+        host.disk().delete("no-consent-asked");
+        Comparison lacking = new Comparison(0, 1, 5);
+
+        Consent stray = consentOnAFullDisk();
+        assertThat(stray.covers(lacking, 7)).isFalse();
+        cluster.await(stray.askWithoutRoom(7));
+
+        Consent asked = consentOnAFullDisk();
+        assertThat(asked.covers(lacking, 7)).isTrue();
+        assertThat(asked.covers(lacking, 8)).isFalse();
+        assertThat(consentOnAFullDisk().covers(lacking, 7)).isFalse();
+    }
+
+    private Consent consentOnAFullDisk() {
+        cluster.host(1).disk().makeRoom();
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        cluster.host(1).disk().fill(0);
+        return new Consent(cluster.host(1));
     }
 
     @Test

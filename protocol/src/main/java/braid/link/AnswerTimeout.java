@@ -22,6 +22,12 @@ final class AnswerTimeout {
 
     private static final int GREETING_ROUND_TRIPS = 3;
 
+    /** An echo that takes this long on a living link is stuck in a queue. */
+    private static final int LEAST_JAM_SWEEPS = 4;
+
+    /** Shorter than the time after which clients return to a node that they have left. */
+    private static final int SWEEPS_BETWEEN_JAMS = 60;
+
     /** A wait is this many times the delay that it must allow for. */
     private static final int MARGIN = 2;
 
@@ -50,6 +56,7 @@ final class AnswerTimeout {
 
     private long roundTrips;
     private long lateMicros;
+    private int sweepsSinceJam;
 
     /** Starts with the longest waits: nothing has been seen yet, and new processes stall while they load their code. */
     AnswerTimeout() {
@@ -59,6 +66,7 @@ final class AnswerTimeout {
 
     void onSweep(long sinceLastMicros) {
         lateness.fade();
+        sweepsSinceJam = Math.min(sweepsSinceJam + 1, SWEEPS_BETWEEN_JAMS);
         lateMicros = sinceLastMicros - SWEEP_MICROS;
         lateness.observe(lateMicros);
     }
@@ -74,6 +82,26 @@ final class AnswerTimeout {
 
     int sweepsForEcho(Peak echoes) {
         return sweepsFor(Math.max(echoes.micros, lateness.micros), LEAST_SWEEPS);
+    }
+
+    int sweepsForJam(long quickestEchoMicros) {
+        return sweepsFor(MARGIN * lateness.micros, LEAST_JAM_SWEEPS)
+                + (int) (MARGIN * quickestEchoMicros / SWEEP_MICROS);
+    }
+
+    /**
+     * Notes a jam, and returns whether it is the first for a while. Going elsewhere is then worth one try. If the queues
+     * follow, they are this process's own or everybody's, and moving would only add to them.
+     */
+    boolean isJamSudden() {
+        boolean sudden = sweepsSinceJam == SWEEPS_BETWEEN_JAMS;
+        onTrouble();
+        return sudden;
+    }
+
+    /** Queues that follow a fault are its backlog. */
+    void onTrouble() {
+        sweepsSinceJam = 0;
     }
 
     int sweepsForGreeting() {

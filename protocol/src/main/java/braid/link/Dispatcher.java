@@ -46,6 +46,7 @@ public final class Dispatcher {
     private final Map<Class<?>, BiFunction<Link, Message, CompletableFuture<? extends Message>>> servers =
             new HashMap<>();
     private Guard guard = new Guard() {};
+    Consumer<String> addressListener = address -> {};
 
     /** Handles messages that want no reply. Throwing a {@link BraidException} closes the link. */
     public <M extends Message> void on(Class<M> type, BiConsumer<Link, M> handler) {
@@ -58,6 +59,11 @@ public final class Dispatcher {
             Class<Q> type, BiFunction<Link, Q, CompletableFuture<R>> handler) {
         var earlier = servers.put(type, (link, message) -> handler.apply(link, type.cast(message)));
         check(earlier == null, "A request has two handlers", type);
+    }
+
+    /** Says who hears from a dialled node that another has a new address. By default nobody does. */
+    public void onNewAddress(Consumer<String> listener) {
+        addressListener = listener;
     }
 
     /** Sets the guard, which sees every message and request, also those that have no handler. */

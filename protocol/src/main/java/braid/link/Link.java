@@ -3,13 +3,17 @@ package braid.link;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Connection;
+import braid.link.LinkProtocol.EchoReply;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
+import braid.link.LinkProtocol.NewAddress;
+import braid.link.LinkProtocol.Ping;
 import braid.link.LinkProtocol.Signal;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Envelope;
 import braid.wire.Message;
+import braid.wire.NeededVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +47,7 @@ public final class Link {
     private final boolean dialled;
     private final int expected;
     private final Liveness liveness;
+    private final ExpressLane express;
     private final Consumer<Message> receiver;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Consumer<BraidException>> closeListeners = new ArrayList<>();
@@ -53,6 +58,7 @@ public final class Link {
     private @Nullable BraidException closed;
     private boolean doomed;
     private boolean turnedAway;
+    private boolean wantsWork;
     private long toldCluster;
     private String toldHistory = "";
     private long lastCall;
@@ -67,6 +73,7 @@ public final class Link {
         this.dialled = dialled;
         this.expected = expected;
         this.liveness = liveness.apply(this);
+        this.express = new ExpressLane(this, () -> links.dial(name, expected));
         this.receiver = links.dispatcher.receiverFor(this);
     }
 
@@ -114,6 +121,18 @@ public final class Link {
         return remote != null && closed == null && !liveness.isDoubted();
     }
 
+    /** Returns whether a dialled node has said that it is {@linkplain Links#setWantsWork fit for work}. */
+    public boolean wantsWork() {
+        return wantsWork && answers();
+    }
+
+    /** Doubts a dialled link now, if it has yet to be greeted. */
+    public void doubtGreeting() {
+        if (remote == null && closed == null) {
+            liveness.doubtGreeting();
+        }
+    }
+
     /** Returns how long the slowest echo since the last call took, or has taken so far. A silent link gives none. */
     public long takeSlowestEchoMicros() {
         return liveness.takeSlowestEchoMicros();
@@ -122,6 +141,30 @@ public final class Link {
     /** Returns how long what is sent now has been seen to queue on a way that works. Only repeated calls find that out. */
     public long backlogMicros() {
         return liveness.backlogMicros();
+    }
+
+    /** Returns whether what is sent now is likely to wait behind other data, or for a slow receiver. */
+    public boolean isLagging() {
+        return closed == null && remote != null && liveness.isLagging();
+    }
+
+    /** Hears that the other side may be in trouble. An echo that is merely late then counts as a jam. */
+    public void suspect() {
+        if (closed == null) {
+            liveness.suspect();
+        }
+    }
+
+    /** Returns whether the link is doubted for its queues, though the other side is alive. */
+    public boolean isJammed() {
+        return liveness.isJammed();
+    }
+
+    /** Sends a small message to a dialled node on a connection of its own, so that it may overtake the others. It may be lost. */
+    public void sendExpress(Message message) {
+        if (closed == null) {
+            express.send(message);
+        }
     }
 
     public boolean isWritable() {
@@ -153,6 +196,10 @@ public final class Link {
     private <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMicros, boolean endsInDoubt) {
         if (closed != null) {
             return CompletableFuture.failedFuture(closed);
+        }
+        BraidException tooNew = refusalToSend(request);
+        if (tooNew != null) {
+            return CompletableFuture.failedFuture(tooNew);
         }
         CompletableFuture<Message> reply = new CompletableFuture<>();
         lastCall++;
@@ -212,11 +259,17 @@ public final class Link {
         closed = reason;
         requireNonNull(connection).close();
         links.forget(this);
+        express.close();
         List<Call> unanswered = List.copyOf(calls.values());
         calls.clear();
         closeListeners.forEach(callback -> callback.accept(reason));
         closeListeners.clear();
         unanswered.forEach(call -> call.reply.completeExceptionally(reason));
+    }
+
+    /** Returns whether the other side has greeted as a client, and was let in. */
+    boolean isFromAdmittedClient() {
+        return remote != null && !doomed && remote.node() == LinkProtocol.CLIENT;
     }
 
     /** Returns how many messages were sent since the last call. */
@@ -232,6 +285,7 @@ public final class Link {
         heard = false;
         bytesRead = read;
         if (closed == null) {
+            express.sweep();
             liveness.sweep(anyInput);
         }
     }
@@ -264,7 +318,22 @@ public final class Link {
         liveness.check();
     }
 
+    boolean awaitsEcho() {
+        return liveness.awaitsEcho();
+    }
+
+    boolean hasAnsweredExpress() {
+        return express.hasAnswered();
+    }
+
+    void doubtIfLagging() {
+        if (isLagging()) {
+            liveness.doubtAsJammed();
+        }
+    }
+
     void doubt(String why) {
+        wantsWork = false;
         BraidException reason = unavailable(why);
         LOG.debug("Link doubted: {}", reason.getMessage());
         List.copyOf(doubtListeners).forEach(callback -> callback.accept(reason));
@@ -296,8 +365,30 @@ public final class Link {
         }
     }
 
+    /** Returns why the other side could not read all of a message, or null. It would skip an unknown field without a word. */
+    private @Nullable BraidException refusalToSend(Message message) {
+        if (remote != null && remote.version() >= LinkProtocol.VERSION) {
+            return null;
+        }
+        int needed = NeededVersion.of(message);
+        if (remote == null) {
+            return needed > LinkProtocol.OLDEST_VERSION ? unavailable("its version is not known yet") : null;
+        }
+        return needed <= remote.version()
+                ? null
+                : new BraidException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "This %s needs version %d, and its receiver speaks up to %d. Upgrade the older side."
+                                .formatted(message.getClass().getSimpleName(), needed, remote.version()));
+    }
+
     private void send(long call, Message message) {
-        if (closed == null) {
+        BraidException tooNew = refusalToSend(message);
+        if (tooNew != null && call < 0) {
+            send(call, Failure.of(tooNew));
+        } else if (tooNew != null) {
+            refuse(tooNew);
+        } else if (closed == null) {
             sent++;
             liveness.beforeSend();
             requireNonNull(connection).send(new Envelope(call, message));
@@ -318,9 +409,30 @@ public final class Link {
             review();
         } else if (call > 0) {
             onRequest(call, message);
+        } else if (message instanceof Ping ping) {
+            wantsWork = ping.wantsWork();
+        } else if (message instanceof EchoReply echo) {
+            wantsWork = echo.wantsWork();
+        } else if (dialled && message instanceof NewAddress news) {
+            links.dispatcher.addressListener.accept(news.address());
         } else if (!(message instanceof Signal)) {
+            BraidException early = refusalToTake(message);
+            if (early != null) {
+                throw early;
+            }
             receiver.accept(message);
         }
+    }
+
+    /** Returns why a client's message must wait for the cluster's upgrade, or null. */
+    private @Nullable BraidException refusalToTake(Message message) {
+        int needed = node() == LinkProtocol.CLIENT ? NeededVersion.of(message) : 0;
+        return needed == 0 || needed <= links.hello().clusterVersion()
+                ? null
+                : new BraidException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "This %s needs cluster version %d. See 'braid cluster upgrade'."
+                                .formatted(message.getClass().getSimpleName(), needed));
     }
 
     private Hello greeted(Message message) {
@@ -357,6 +469,11 @@ public final class Link {
         if (requestsOpen >= MAX_REQUESTS) {
             String why = "A connection may have " + MAX_REQUESTS + " requests in flight.";
             send(-call, Failure.of(new BraidException(ErrorCode.OVERLOADED, why)));
+            return;
+        }
+        BraidException early = refusalToTake(request);
+        if (early != null) {
+            send(-call, Failure.of(early));
             return;
         }
         requestsOpen++;

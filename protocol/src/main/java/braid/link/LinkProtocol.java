@@ -7,7 +7,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** The messages of a link itself. Tags 1 to 9. */
+/** The messages of a link itself. Tags 1 to 9, and 1060. */
 public final class LinkProtocol implements Vocabulary.Protocol {
     public static final int VERSION = 6;
     public static final int OLDEST_VERSION = 6;
@@ -29,6 +29,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param history the name of the history that the sender's data is of; empty from a client or an empty node
      * @param formerHistory the name that some nodes of that history may still have, or empty
      * @param endedHistories the names of the last histories that recorded restores have ended on the way to the sender's
+     * @param clusterVersion the version that the sender knows its cluster to have; 0 from a client
      */
     @Tag(1)
     public record Hello(
@@ -43,34 +44,11 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             int standing,
             String history,
             String formerHistory,
-            List<String> endedHistories)
+            List<String> endedHistories,
+            int clusterVersion)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of());
-        }
-
-        public static Hello ofNode(
-                long cluster,
-                int node,
-                long incarnation,
-                List<Integer> forks,
-                int standing,
-                String history,
-                String formerHistory,
-                List<String> endedHistories) {
-            return new Hello(
-                    VERSION,
-                    OLDEST_VERSION,
-                    cluster,
-                    node,
-                    "",
-                    incarnation,
-                    ANY_NODE,
-                    forks,
-                    standing,
-                    history,
-                    formerHistory,
-                    endedHistories);
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of(), 0);
         }
 
         public static Hello of(long cluster, int node, String token) {
@@ -90,7 +68,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     standing,
                     history,
                     formerHistory,
-                    endedHistories);
+                    endedHistories,
+                    clusterVersion);
         }
 
         /** Leaves out the token. */
@@ -107,9 +86,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * Sent by the accepting end when there was nothing else to send, so that silence means trouble.
      *
      * @param silentSweeps for how long it has heard nothing
+     * @param wantsWork see {@link Links#setWantsWork}
      */
     @Tag(2)
-    public record Ping(int silentSweeps) implements Signal {}
+    public record Ping(int silentSweeps, boolean wantsWork) implements Signal {
+        public Ping(int silentSweeps) {
+            this(silentSweeps, true);
+        }
+    }
 
     /** Sent by the dialling end, one at a time. */
     @Tag(8)
@@ -117,7 +101,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
 
     /** The answer, which has waited {@code heldMicros} for a message to travel with. */
     @Tag(9)
-    public record EchoReply(long heldMicros) implements Signal {}
+    public record EchoReply(long heldMicros, boolean wantsWork) implements Signal {}
 
     /** A refusal: of a request if it is a reply, otherwise of the whole link. */
     @Tag(3)
@@ -130,6 +114,10 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             return new BraidException(code, message, retryAfterMillis);
         }
     }
+
+    /** Tells a client a node's new address. See {@link Dispatcher#onNewAddress}. */
+    @Tag(1060)
+    public record NewAddress(String address) implements Message {}
 
     /** The reply that says only "done". */
     @Tag(4)
@@ -146,20 +134,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     /**
      * What some nodes have to do.
      *
-     * @param messages how many they send in a tick, counting one at most for each connection
-     * @param batches how many writers' batches they pass on in a tick
-     * @param busyPercent how much of its loop or of its cores the busiest uses
+     * @param neededTickMicros the shortest tick that all of them can bear; 0 if none has work
      * @param proxyMicros how long they take in a second to pass on what writers send them
      */
-    public record Load(int messages, int batches, int busyPercent, long proxyMicros) {
-        public static final Load NONE = new Load(0, 0, 0, 0);
+    public record Load(int neededTickMicros, long proxyMicros) {
+        public static final Load NONE = new Load(0, 0);
 
         public Load plus(Load other) {
-            return new Load(
-                    messages + other.messages,
-                    batches + other.batches,
-                    Math.max(busyPercent, other.busyPercent),
-                    proxyMicros + other.proxyMicros);
+            return new Load(Math.max(neededTickMicros, other.neededTickMicros), proxyMicros + other.proxyMicros);
         }
     }
 

@@ -25,6 +25,7 @@ public final class Links {
     final Dispatcher dispatcher;
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
     final AnswerTimeout patience = new AnswerTimeout();
+    boolean wantsWork = true;
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
@@ -67,7 +68,7 @@ public final class Links {
     }
 
     public void listen(String address) throws IOException {
-        network.listen(address, connection -> accept(connection, link -> new Responder(link, loop)));
+        network.listen(address, connection -> accept(connection, link -> new Responder(link, this)));
     }
 
     /** Adds a check of the other side's greeting, before its messages and at each {@link #review}. It refuses by throwing. */
@@ -78,6 +79,17 @@ public final class Links {
     /** Judges every link's greeting anew, since this side knows more than it did. */
     public void review() {
         List.copyOf(open).forEach(Link::review);
+    }
+
+    /** Tells callers whether to bring their work here. Those who have no better node are served in any case. */
+    public void setWantsWork(boolean wanted) {
+        wantsWork = wanted;
+    }
+
+    /** Tells the connected clients a node's new address. */
+    public void announce(String address) {
+        var news = new LinkProtocol.NewAddress(address);
+        open.stream().filter(Link::isFromAdmittedClient).toList().forEach(link -> link.send(news));
     }
 
     public int count() {
@@ -93,10 +105,15 @@ public final class Links {
      * messages in one round share a write.
      */
     public int takeMessagesInARound(long rounds) {
-        return (int) (open.stream()
-                        .mapToLong(link -> Math.min(rounds, link.takeSent()))
-                        .sum()
-                / rounds);
+        long sum = 0;
+        long most = 0;
+        for (Link link : open) {
+            long sent = Math.min(rounds, link.takeSent());
+            sum += sent;
+            most = Math.max(most, sent);
+        }
+        // A cluster that is behind makes fewer rounds than ticks. Its rounds must not look cheap for that.
+        return sum < rounds ? 0 : (int) (sum / Math.max(most, (rounds + 3) / 4));
     }
 
     /** Returns how often a link has answered after all, when its users had been told to go elsewhere. */
@@ -108,7 +125,13 @@ public final class Links {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
 
-    Hello hello() {
+    /** Returns this side's node id, or {@link LinkProtocol#CLIENT}. */
+    public int self() {
+        return hello().node();
+    }
+
+    /** Returns what this side would greet with now. */
+    public Hello hello() {
         return self.get();
     }
 
@@ -126,6 +149,23 @@ public final class Links {
     /** Tests every link now. If this process is the one that is cut off, it need not find that out link by link. */
     void checkAll() {
         open.forEach(Link::check);
+    }
+
+    /** Gives up the links that lag, unless queues are nothing new here. The narrow place may be this end. */
+    void onJam() {
+        if (patience.isJamSudden()) {
+            List.copyOf(open).forEach(Link::doubtIfLagging);
+        }
+    }
+
+    boolean isAnyPromptBut(Link late) {
+        return open.stream()
+                .anyMatch(link -> link != late
+                        && link.isDialled()
+                        && link.node() != self()
+                        && link.node() != late.node()
+                        && link.answers()
+                        && !link.isLagging());
     }
 
     void onWrongDoubt() {

@@ -33,6 +33,24 @@ interface Liveness {
         return 0;
     }
 
+    default boolean awaitsEcho() {
+        return false;
+    }
+
+    default boolean isLagging() {
+        return false;
+    }
+
+    default void suspect() {}
+
+    default void doubtAsJammed() {}
+
+    default void doubtGreeting() {}
+
+    default boolean isJammed() {
+        return false;
+    }
+
     default boolean isDoubted() {
         return false;
     }

@@ -11,6 +11,7 @@ final class Responder implements Liveness {
     private static final int CLOSE_SWEEPS = 400;
 
     private final Link link;
+    private final Links links;
     private final Loop loop;
     private boolean echoOwed;
     private long askedAt;
@@ -19,9 +20,10 @@ final class Responder implements Liveness {
     private int sweepsSinceWork = ECHO_SWEEPS;
     private int sweepsSinceSignal;
 
-    Responder(Link link, Loop loop) {
+    Responder(Link link, Links links) {
         this.link = link;
-        this.loop = loop;
+        this.links = links;
+        this.loop = links.loop;
     }
 
     @Override
@@ -61,7 +63,10 @@ final class Responder implements Liveness {
     }
 
     private void signal() {
-        link.signal(echoOwed ? new EchoReply(loop.nowMicros() - askedAt) : new Ping(sweepsSinceHeard));
+        link.signal(
+                echoOwed
+                        ? new EchoReply(loop.nowMicros() - askedAt, links.wantsWork)
+                        : new Ping(sweepsSinceHeard, links.wantsWork));
         echoOwed = false;
         sweepsSinceSent = 0;
         sweepsSinceSignal = 0;

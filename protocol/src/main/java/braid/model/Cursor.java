@@ -51,6 +51,11 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         return lineage.recoveries();
     }
 
+    /** Returns whether it lies within a snapshot, so that more rows or the snapshot's mark follow. */
+    public boolean isInSnapshot() {
+        return lineage.isInSnapshot();
+    }
+
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
     public Cursor pastHandOff() {
         return new Cursor(
@@ -94,7 +99,7 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         if ((int) in.readFixed(4) != new Bytes(bytes, 0, bytes.length - 4).checksum()) {
             throw damaged("its checksum does not match");
         }
-        if (version != VERSION || lineage.earliestAt() < 0) { // The sign is reserved for other kinds of start.
+        if (version != VERSION || !lineage.allows(position)) {
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
         boolean firstLayout = stream >= FIRST_LAYOUT;

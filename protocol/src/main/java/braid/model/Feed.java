@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity 48 random bits that tie cursors to this feed of this cluster
  * @param prefixes if not empty, the feed has only the keys that start with one of these
- * @param homes the home shard of every stream that the feed has ever had
+ * @param homes for every stream that the feed has ever had, the founding shard of its {@link #homeSlot}
  * @param layouts the committed layouts, oldest first: the feed's first, and all from {@code oldestKept} on
  * @param settled the outcome of every proposal up to this number is known here
  * @param oldestKept 0, or once old layouts have been dropped, the version from which none is missing
@@ -40,6 +40,9 @@ public record Feed(
 
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+
+    /** Marks the {@link #topicLayout} that goes by partitions, and not by slots. */
+    private static final long BY_PARTITION = -1;
 
     /**
      * The layouts that a stream had before this hand-off are gone, and so are their changes.
@@ -101,6 +104,26 @@ public record Feed(
         return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others);
     }
 
+    /** Returns this feed with a newer form of one of its tables. */
+    public Feed withTable(Table newer) {
+        List<Table> all = tables.stream()
+                .map(table -> table.id() == newer.id() ? newer : table)
+                .toList();
+        return new Feed(id, identity, name, all, prefixes, homes, layouts, settled, oldestKept, horizons);
+    }
+
+    /** Returns whether this is the own feed of a pinned table. */
+    public boolean isPinned() {
+        return isTable() && tables.get(0).pinned();
+    }
+
+    /** Returns the layout whose streams are the Kafka partitions: the first, or for a pinned table one stream for each partition. */
+    public Layout topicLayout() {
+        return isPinned()
+                ? new Layout(BY_PARTITION, Stamps.NONE, tables.get(0).partitions(), new long[0], new int[0])
+                : layouts.get(0);
+    }
+
     public boolean isTable() {
         return tables.get(0).id() == id;
     }
@@ -115,6 +138,24 @@ public record Feed(
 
     public int shards() {
         return tables.get(0).shards();
+    }
+
+    /**
+     * Returns the slot whose shard is a stream's home. It never changes. If it can, it lies amid the stream's first slots, so
+     * that the home has some of its changes.
+     */
+    public long homeSlot(int stream) {
+        Table table = tables.get(0);
+        Layout first = layouts.get(0);
+        long lowest = homes.get(stream) * Table.SLOTS_PER_SHARD;
+        if (stream >= first.streams()) {
+            return lowest
+                    + ((Integer.toUnsignedLong(Integer.reverse(stream)) * Table.SLOTS_PER_SHARD) >>> Integer.SIZE);
+        }
+        long slot = table.pinned() && isTable()
+                ? table.slotOf(stream)
+                : (first.starts()[stream] + first.endOf(stream, shards()) - 1) / 2;
+        return Math.max(lowest, Math.min(slot, lowest + Table.SLOTS_PER_SHARD - 1));
     }
 
     /** Returns the layouts that follow each other without a gap, up to the present one. */
@@ -234,24 +275,24 @@ public record Feed(
      *
      * @param shardsOf gives the set in which to mark a stream's shards, or null to leave the stream out
      */
-    public void markShards(Layout layout, IntFunction<@Nullable BitSet> shardsOf) {
+    public void markShards(Layout layout, SlotShards owners, IntFunction<@Nullable BitSet> shardsOf) {
+        for (int partition = 0; layout.version() == BY_PARTITION && partition < layout.streams(); partition++) {
+            markSlot(tables.get(0).slotOf(partition), owners, shardsOf.apply(partition));
+        }
         for (String prefix : prefixes) {
             for (Table table : tables) {
-                int partition = table.partitionOf(Bytes.utf8(prefix));
-                BitSet marked = shardsOf.apply(layout.streamOf(table.slotOf(partition)));
-                if (marked != null) {
-                    marked.set(table.shardOf(partition));
-                }
+                long slot = table.slotOf(table.partitionOf(Bytes.utf8(prefix)));
+                markSlot(slot, owners, shardsOf.apply(layout.streamOf(slot)));
             }
         }
         for (int range = 0; prefixes.isEmpty() && range < layout.starts().length; range++) {
             BitSet marked = shardsOf.apply(layout.owners()[range]);
             if (marked != null) {
-                byShard(layout.starts()[range], layout.endOf(range, shards()), (shard, from, to) -> {
+                owners.forEachIn(layout.starts()[range], layout.endOf(range, shards()), (shard, from, to) -> {
                     if (!marked.get(shard)
                             && tables.stream()
                                     .anyMatch(table ->
-                                            !table.partitionsIn(from, to).isEmpty())) {
+                                            !table.partitionsEverIn(from, to).isEmpty())) {
                         marked.set(shard);
                     }
                 });
@@ -259,20 +300,37 @@ public record Feed(
         }
     }
 
-    /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
+    /** Does the same for the founding shards. */
+    public void markShards(Layout layout, IntFunction<@Nullable BitSet> shardsOf) {
+        markShards(layout, Feed::byShard, shardsOf);
+    }
+
+    /** Returns the partitions by founding shard. */
     public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout) {
+        return partitionsOf(stream, layout, Feed::byShard);
+    }
+
+    /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
+    public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout, SlotShards owners) {
         SortedMap<Integer, List<PartitionSet>> parts = new TreeMap<>();
         BiConsumer<Integer, PartitionSet> add = (shard, set) -> {
             if (!set.isEmpty()) {
                 parts.computeIfAbsent(shard, key -> new ArrayList<>()).add(set);
             }
         };
-        SlotRange addSlots =
-                (shard, from, to) -> tables.forEach(table -> add.accept(shard, table.partitionsIn(from, to)));
-        BiConsumer<Table, Integer> addPartition = (table, partition) ->
-                add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
+        SlotShards.Visitor addSlots =
+                (shard, from, to) -> tables.forEach(table -> add.accept(shard, table.partitionsEverIn(from, to)));
+        BiConsumer<Table, Integer> addPartition = (table, partition) -> {
+            long slot = table.slotOf(partition);
+            owners.forEachIn(
+                    slot,
+                    slot + 1,
+                    (shard, from, to) -> add.accept(shard, PartitionSet.of(PartitionIds.of(table.id(), partition))));
+        };
         if (stream < View.WHOLE_FEED) {
             addPartition.accept(tables.get(0), View.partitionOf(stream));
+        } else if (stream >= 0 && layout.version() == BY_PARTITION) {
+            addPartition.accept(tables.get(0), stream);
         } else if (!prefixes.isEmpty()) {
             for (String prefix : prefixes) {
                 Bytes key = Bytes.utf8(prefix);
@@ -284,11 +342,11 @@ public record Feed(
                 }
             }
         } else if (stream == View.WHOLE_FEED) {
-            byShard(0, shards() * Table.SLOTS_PER_SHARD, addSlots);
+            owners.forEachIn(0, shards() * Table.SLOTS_PER_SHARD, addSlots);
         } else {
             for (int range = 0; range < layout.starts().length; range++) {
                 if (layout.owners()[range] == stream) {
-                    byShard(layout.starts()[range], layout.endOf(range, shards()), addSlots);
+                    owners.forEachIn(layout.starts()[range], layout.endOf(range, shards()), addSlots);
                 }
             }
         }
@@ -297,18 +355,19 @@ public record Feed(
         return byShard;
     }
 
+    private static void markSlot(long slot, SlotShards owners, @Nullable BitSet marked) {
+        if (marked != null) {
+            owners.forEachIn(slot, slot + 1, (shard, from, to) -> marked.set(shard));
+        }
+    }
+
     private Stream<HandOff> droppedHandOffs(int stream) {
         return horizons.stream()
                 .filter(horizon -> horizon.stream == stream)
                 .flatMap(horizon -> horizon.handOffs().stream());
     }
 
-    /** Takes some slots of one shard. */
-    private interface SlotRange {
-        void accept(int shard, long from, long to);
-    }
-
-    private static void byShard(long start, long end, SlotRange each) {
+    private static void byShard(long start, long end, SlotShards.Visitor each) {
         for (long from = start; from < end; ) {
             int shard = (int) (from / Table.SLOTS_PER_SHARD);
             long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);

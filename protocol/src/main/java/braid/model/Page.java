@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * number of subscribers. It may start before a subscriber's position; {@link PageReader} skips that part.
  */
 public final class Page {
-    private static final int OVERHEAD_BYTES = 128;
+    /** What an empty page weighs. */
+    static final int OVERHEAD_BYTES = 128;
 
     /** Bits of the byte that says which of its rare parts a page has on the wire. */
     private static final int HAS_HAND_OFF = 1;
@@ -45,7 +46,7 @@ public final class Page {
                     (parts & HAS_HAND_OFF) == 0 ? null : Records.read(in, HandOff.class),
                     (parts & HAS_DATES) == 0 ? ChangeDates.NONE : Records.read(in, ChangeDates.class),
                     new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
-                    Records.readList(in, Piece.class));
+                    readPieces(in));
             page.encoded = List.of(new Bytes(in.array(), start, in.position() - start));
             return page;
         }
@@ -87,8 +88,14 @@ public final class Page {
         this.dates = dates;
         this.lineage = lineage;
         this.pieces = pieces;
-        this.weight = sum(Piece::storedBytes) + OVERHEAD_BYTES;
-        this.changes = sum(Piece::changes);
+        int bytes = OVERHEAD_BYTES;
+        int count = 0;
+        for (int i = 0; i < pieces.size(); i++) {
+            bytes += pieces.get(i).storedBytes();
+            count += pieces.get(i).changes();
+        }
+        this.weight = bytes;
+        this.changes = count;
     }
 
     /** Makes a page that only confirms a position. */
@@ -150,7 +157,8 @@ public final class Page {
 
     /** Returns the page with each piece {@linkplain Piece#quickToExpand quick to expand}. */
     public Page quickToExpand() {
-        List<Piece> quick = pieces.stream().map(Piece::quickToExpand).toList();
+        List<Piece> quick = new ArrayList<>(pieces);
+        quick.replaceAll(Piece::quickToExpand);
         return quick.equals(pieces) ? this : new Page(from, to, handOff, dates, lineage, quick);
     }
 
@@ -208,6 +216,12 @@ public final class Page {
                 .formatted(from, to, handOff, lineage, changes);
     }
 
+    /** Writes what {@link #FIELDS} does, after its length. */
+    void writeSized(ByteWriter out) {
+        out.writeVarint(Bytes.lengthOf(encoded()));
+        FIELDS.write(out, this);
+    }
+
     private List<Bytes> encoded() {
         List<Bytes> known = encoded;
         if (known == null) {
@@ -231,8 +245,17 @@ public final class Page {
         out.writeSigned(lineage.recoveries());
         out.writeSigned(lineage.leaderEpoch());
         out.writeSigned(lineage.earliestAt());
-        Records.writeList(out, Piece.class, pieces);
+        out.writeVarint(pieces.size());
+        pieces.forEach(piece -> Piece.FIELDS.write(out, piece));
         return out.parts();
+    }
+
+    private static List<Piece> readPieces(ByteReader in) {
+        Piece[] pieces = new Piece[in.readCount(OVERHEAD_BYTES)];
+        for (int i = 0; i < pieces.length; i++) {
+            pieces[i] = Piece.FIELDS.read(in);
+        }
+        return List.of(pieces);
     }
 
     private int sum(ToIntFunction<Piece> figure) {

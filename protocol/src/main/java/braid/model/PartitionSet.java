@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,13 @@ public record PartitionSet(long[] bounds) {
 
     public static PartitionSet range(long from, long to) {
         return from < to ? new PartitionSet(new long[] {from, to}) : NONE;
+    }
+
+    /** Returns all partitions of some tables. */
+    public static PartitionSet ofTables(int... tables) {
+        return union(Arrays.stream(tables)
+                .mapToObj(table -> range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0)))
+                .toList());
     }
 
     public static PartitionSet union(Collection<PartitionSet> sets) {
@@ -54,9 +63,61 @@ public record PartitionSet(long[] bounds) {
         return union(ranges);
     }
 
+    public PartitionSet without(PartitionSet others) {
+        return others.isEmpty() ? this : filter(others, false);
+    }
+
+    public PartitionSet intersection(PartitionSet others) {
+        return others.isEmpty() ? NONE : filter(others, true);
+    }
+
+    /** Keeps the partitions that are in another set, or those that are not. */
+    private PartitionSet filter(PartitionSet others, boolean inOthers) {
+        long[] cuts = LongStream.concat(Arrays.stream(bounds), Arrays.stream(others.bounds))
+                .sorted()
+                .toArray();
+        long[] kept = new long[cuts.length];
+        int size = 0;
+        for (long cut : cuts) {
+            boolean isInside = size % 2 == 1;
+            if (isInside != (contains(cut) && others.contains(cut) == inOthers)) {
+                kept[size++] = cut;
+            }
+        }
+        return new PartitionSet(Arrays.copyOf(kept, size));
+    }
+
+    /** Returns whether this set has any partition of a table. */
+    public boolean hasSomeOf(int table) {
+        return hasSomeIn(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
+    }
+
+    /** Returns whether it has any id from one up to, but without, another. */
+    public boolean hasSomeIn(long from, long to) {
+        int at = Arrays.binarySearch(bounds, from);
+        int next = at >= 0 ? at + 1 : -at - 1;
+        return next % 2 == 1 || (next < bounds.length && bounds[next] < to);
+    }
+
     public boolean contains(long id) {
         int at = Arrays.binarySearch(bounds, id);
         return ((at >= 0 ? at + 1 : -at - 1) & 1) == 1;
+    }
+
+    /** Returns the ids of the tables that this set has partitions of, rising. */
+    public IntStream tables() {
+        return IntStream.range(0, bounds.length / 2)
+                .flatMap(range -> IntStream.rangeClosed(
+                        PartitionIds.table(bounds[2 * range]), PartitionIds.table(bounds[2 * range + 1] - 1)))
+                .distinct();
+    }
+
+    public long size() {
+        long size = 0;
+        for (int i = 0; i < bounds.length; i += 2) {
+            size += bounds[i + 1] - bounds[i];
+        }
+        return size;
     }
 
     public boolean isEmpty() {

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * body, so that nodes number, choose and merge pieces without expanding them.
  *
  * <p>Until it is packed for a page, a piece has one stamp and neighbouring partitions of one table. No other piece's
- * change then sorts between two of its own, and sorting pieces merges streams.
+ * change then sorts between two of its own, and sorting pieces merges streams. Only {@link AddedPartitions} break that.
  *
  * @param stamp of the first run
  * @param partition of the first run
@@ -161,6 +161,28 @@ public record Piece(
         return pieces;
     }
 
+    /** Takes sorted pieces of several shards, and divides those between whose partitions another's lie. */
+    public static List<Piece> disentangle(List<Piece> sorted) {
+        List<Piece> pieces = new ArrayList<>(sorted.size());
+        for (int from = 0, to = 1; from < sorted.size(); from = to++) {
+            Piece first = sorted.get(from);
+            for (long reach = 0; to < sorted.size() && sorted.get(to).stamp == first.stamp; to++) {
+                reach = Math.max(reach, sorted.get(to - 1).end().partition());
+                if (sorted.get(to).partition >= reach) {
+                    break;
+                }
+            }
+            if (to - from == 1) {
+                pieces.add(first);
+            } else {
+                runsOf(sorted.subList(from, to)).stream()
+                        .sorted(Comparator.comparingLong(Run::partition))
+                        .forEach(run -> pieces.addAll(of(List.of(run))));
+            }
+        }
+        return pieces;
+    }
+
     /** Makes one compressed piece of some that are not compressed and follow each other. */
     public static Piece pack(List<Piece> pieces) {
         int indexBytes = 0;
@@ -199,6 +221,11 @@ public record Piece(
     /** Returns the piece compressed for storing. If it was not before, its body is then in an array of its own. */
     public Piece compressed() {
         return isCompressed() ? this : compressedWith(Codec.ZSTD);
+    }
+
+    /** Does the same for a piece that is only sent. */
+    public Piece compressedForSending() {
+        return isCompressed() ? this : compressedWith(Codec.LZ4);
     }
 
     /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */

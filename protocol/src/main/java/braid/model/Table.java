@@ -5,25 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import braid.wire.Bytes;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import net.jpountz.xxhash.XXHash32;
 import net.jpountz.xxhash.XXHashFactory;
 
 /**
  * A named set of partitions, and the arithmetic that leads from a key to its partition, slot and shard.
  *
- * <p>Each shard spans {@link #SLOTS_PER_SHARD} slots. A {@link Layout} divides slots, so it needs no line for each
+ * <p>Each founding shard spans {@link #SLOTS_PER_SHARD} slots. A {@link Layout} divides slots, so it needs no line for each
  * table or partition. A key's hash points at a slot, the same in every table. The slots are cut into <em>ranges</em>.
  * Each range has its share of the partitions, and a key takes one of the range that it points at. So in any layout that
  * cuts no range, a key has the same stream in every table.
  *
  * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
- * @param shards the cluster's number of shards
+ * @param shards the cluster's number of founding shards, which fixes the slots for good
  * @param ranges 0 for a table from release 0.3.0 or earlier. That is one range, which starts at a shard that differs
  *     between tables and wraps around.
  * @param evenRanges whether the ranges are cut as by {@link Layout#even}. Tables from release 0.5.0 or earlier have them
  *     as by {@link Layout#first}.
  * @param pinned whether each change stays in the partition that its producer names, and no key is hashed. Each partition
- *     is then the stream of that number in the first layout of the table's own feed, and so one Kafka partition.
+ *     is then one Kafka partition. It begins with one in each range, and may {@linkplain AddedPartitions gain more}.
  */
 public record Table(
         int id,
@@ -63,6 +64,16 @@ public record Table(
         return new Table(id, name, partitions, "", shards, partitions, true, true);
     }
 
+    /** Returns this pinned table with more partitions. */
+    public Table grownTo(int more) {
+        return new Table(id, name, more, delimiter, shards, ranges, evenRanges, pinned);
+    }
+
+    /** Returns whether the table lacks a partition that a newer copy of the catalog may have. */
+    public boolean mayGain(int partition) {
+        return pinned && partition >= partitions && partition < Limits.STREAMS;
+    }
+
     /** Returns the partition in which a change is saved. Throws if the table is pinned and the change names none of its own. */
     public int partitionOf(ChangeFormat change) {
         if (!pinned) {
@@ -99,20 +110,43 @@ public record Table(
         if (ranges == 0) {
             return (partition * slots() / partitions + turn()) % slots();
         }
-        Range range = range(Layout.shareOf(partition, ranges, partitions));
+        if (pinned && partition >= ranges) {
+            return AddedPartitions.slotOf(this, partition);
+        }
+        Range range = range(Layout.shareOf(partition, ranges, firstPartitions()));
         return range.firstSlot + ((partition - range.firstPartition) * range.slots + shift(range)) / range.partitions;
     }
 
+    /** Returns the founding shard of a partition. {@link Owners#shardOf} says which has it now. */
     public int shardOf(int partition) {
-        if (evenRanges ? ranges % shards == 0 : ranges >= shards) {
+        if (!pinned && (evenRanges ? ranges % shards == 0 : ranges >= shards)) {
             // Each range lies within a shard, which spares most of the divisions.
             return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
         }
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
     }
 
-    /** Returns the partitions in a range of slots that lies within one shard. */
+    /** Returns the partitions in a range of slots. */
     public PartitionSet partitionsIn(long fromSlot, long toSlot) {
+        return partitionsUpTo(fromSlot, toSlot, partitions);
+    }
+
+    /** Does the same, with those that the table may yet gain. Whoever reads changes must use these. */
+    public PartitionSet partitionsEverIn(long fromSlot, long toSlot) {
+        return partitionsUpTo(fromSlot, toSlot, pinned ? Limits.STREAMS : partitions);
+    }
+
+    private PartitionSet partitionsUpTo(long fromSlot, long toSlot, int limit) {
+        PartitionSet first = firstPartitionsIn(fromSlot, toSlot);
+        return limit == firstPartitions()
+                ? first
+                : PartitionSet.union(List.of(first, AddedPartitions.in(this, fromSlot, toSlot, limit)));
+    }
+
+    private PartitionSet firstPartitionsIn(long fromSlot, long toSlot) {
+        if (ranges == 0 && fromSlot < turn() && turn() < toSlot) {
+            return PartitionSet.union(List.of(partitionsIn(fromSlot, turn()), partitionsIn(turn(), toSlot)));
+        }
         long from = distanceTo(fromSlot);
         return PartitionSet.range(
                 PartitionIds.of(id, partitionsBefore(from)),
@@ -158,12 +192,12 @@ public record Table(
 
     private Range range(long index) {
         long firstSlot = firstSlotOf(index);
-        long firstPartition = index * partitions / ranges;
+        long firstPartition = index * firstPartitions() / ranges;
         return new Range(
                 firstSlot,
                 firstSlotOf(index + 1) - firstSlot,
                 firstPartition,
-                (index + 1) * partitions / ranges - firstPartition);
+                (index + 1) * firstPartitions() / ranges - firstPartition);
     }
 
     /** In a range of several shards the partitions start at one that differs between tables, so small tables spread. */
@@ -173,7 +207,7 @@ public record Table(
 
     private int partitionsBefore(long slot) {
         if (ranges == 0 || slot == slots()) {
-            return (int) ((slot * partitions + slots() - 1) / slots());
+            return (int) ((slot * firstPartitions() + slots() - 1) / slots());
         }
         Range range = rangeAt(slot);
         long distance = (slot - range.firstSlot) * range.partitions - shift(range);
@@ -186,6 +220,10 @@ public record Table(
 
     private static long hashOf(Bytes bytes, int length) {
         return Integer.toUnsignedLong(HASH.hash(bytes.array(), bytes.offset(), length, 0));
+    }
+
+    private int firstPartitions() {
+        return pinned ? ranges : partitions;
     }
 
     private long slots() {

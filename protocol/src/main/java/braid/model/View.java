@@ -8,7 +8,7 @@ import java.util.SortedMap;
  * @param feed the feed's id
  * @param identity the feed's {@link Feed#identity()}
  * @param stream a stream's number, {@link #WHOLE_FEED}, or for a table's own feed {@link #partition(int)}
- * @param firstLayout whether to keep the feed's first layout for good, with no hand-offs, as a Kafka topic does
+ * @param firstLayout whether to keep the {@linkplain Feed#topicLayout layout of the feed's Kafka topic} for good, with no hand-offs
  */
 public record View(int feed, long identity, int stream, boolean firstLayout) {
     public static final int WHOLE_FEED = -1;
@@ -37,8 +37,7 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
         if (stream < WHOLE_FEED) {
             return of.isTable() && partitionOf(stream) < of.tables().get(0).partitions();
         }
-        return stream
-                < (firstLayout ? of.layouts().get(0).streams() : of.homes().size());
+        return stream < (firstLayout ? of.topicLayout().streams() : of.homes().size());
     }
 
     /** Returns the refusal for a cursor of this view, which its feed lacks. A feed keeps every stream, unless the catalog goes back. */
@@ -52,13 +51,25 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
     /** Returns the shard on whose replicas this view is normally merged. */
     public int homeIn(Feed of) {
         return stream >= 0
-                ? of.homes().get(stream)
+                ? (int) (homeSlotIn(of) / Table.SLOTS_PER_SHARD)
                 : of.partitionsOf(stream, of.layout()).firstKey();
+    }
+
+    /** Does the same among the shards of some stamp. */
+    public int homeIn(Feed of, Owners owners) {
+        return stream >= 0
+                ? owners.shardAt(homeSlotIn(of))
+                : of.partitionsOf(stream, of.layout(), owners).firstKey();
+    }
+
+    /** Returns the {@linkplain Feed#homeSlot home slot} of a view that is a stream. */
+    public long homeSlotIn(Feed of) {
+        return firstLayout && of.isPinned() ? of.tables().get(0).slotOf(stream) : of.homeSlot(stream);
     }
 
     /** Returns the layout by which this view gets the changes of a stamp. */
     public Layout layoutAt(Feed of, long stamp) {
-        return firstLayout ? of.layouts().get(0) : of.layoutAt(stamp);
+        return firstLayout ? of.topicLayout() : of.layoutAt(stamp);
     }
 
     /** Returns the stamp of the hand-off that gave this view the partitions that it has at a stamp, if any did. */
@@ -79,6 +90,19 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
         SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layoutAt(of, stamp));
         if (stream >= 0) {
             partitions.putIfAbsent(homeIn(of), PartitionSet.NONE);
+        }
+        return partitions;
+    }
+
+    /** Does the same by the shards that answer for the stamp. */
+    public SortedMap<Integer, PartitionSet> partitionsAt(Feed of, ShardMap shards, long stamp) {
+        return partitionsIn(of, layoutAt(of, stamp), shards.at(stamp));
+    }
+
+    public SortedMap<Integer, PartitionSet> partitionsIn(Feed of, Layout layout, Owners owners) {
+        SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layout, owners);
+        if (stream >= 0) {
+            partitions.putIfAbsent(homeIn(of, owners), PartitionSet.NONE);
         }
         return partitions;
     }

@@ -4,6 +4,8 @@ import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.Feed;
+import braid.model.TableRetention;
+import braid.model.TopicPolicy;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -30,12 +32,43 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * pinned} table has a partition for each stream, so one of the two numbers may be 0, or both.
      */
     @Tag(122)
-    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned)
+    public record CreateTable(
+            long ticket, String name, int partitions, String delimiter, int streams, boolean pinned, TopicPolicy policy)
             implements Request<Created> {
+        public CreateTable(
+                long ticket,
+                String name,
+                int partitions,
+                String delimiter,
+                int streams,
+                boolean pinned,
+                TableRetention retention) {
+            this(ticket, name, partitions, delimiter, streams, pinned, new TopicPolicy(retention, null, List.of()));
+        }
+
+        public CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned) {
+            this(ticket, name, partitions, delimiter, streams, pinned, TableRetention.DEFAULT);
+        }
+
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
             this(ticket, name, partitions, delimiter, streams, false);
         }
     }
+
+    /**
+     * Has a table keep each key's latest value beyond retention, or deletes those values.
+     *
+     * @param complete takes the values for the whole table, though changes were trimmed before they were kept
+     */
+    @Tag(850)
+    public record SetKeeping(long ticket, String table, boolean latest, boolean complete) implements Request<Done> {}
+
+    @Tag(851)
+    public record ListKeptTables(List<String> among) implements Request<KeptTables> {}
+
+    /** Those of the named tables that keep their latest values. */
+    @Tag(852)
+    public record KeptTables(List<String> tables) implements Message {}
 
     /** Creates a feed; with 0 {@code streams}, it gets the default number. */
     @Tag(123)
@@ -122,8 +155,20 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<NodeStatus> nodes,
             List<ShardStatus> shards,
             List<String> problems,
-            @Nullable ClusterSettings settings)
+            @Nullable ClusterSettings settings,
+            List<MoveStatus> moves,
+            int version)
             implements Message {}
+
+    /**
+     * A move of partitions from some shards to others. A status has those under way, and the last few, newest first.
+     *
+     * @param doneAtMs when it was done, or 0 while it is under way
+     */
+    public record MoveStatus(List<Integer> from, List<Integer> to, String reason, long doneAtMs) {}
+
+    /** What a node has done in the last seconds: the bytes written to its replicas, and those sent to readers. */
+    public record NodeWork(int cpuPercent, long writtenBytesPerS, long sentBytesPerS) {}
 
     /**
      * One node. The counts leave out the catalog.
@@ -131,6 +176,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param lost it stayed dead for so long that its replicas are rebuilt elsewhere
      * @param neededBy the shards that would lose their majority if it stopped now
      * @param ignoredSettings the lines of its file that ask for something else than the cluster's settings
+     * @param version the newest cluster version that it speaks, or 0 while it is down
      */
     public record NodeStatus(
             int id,
@@ -146,7 +192,9 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             int leads,
             List<Integer> neededBy,
             List<String> ignoredSettings,
-            boolean diskHung) {}
+            boolean diskHung,
+            @Nullable NodeWork load,
+            int version) {}
 
     /**
      * One shard.
@@ -163,7 +211,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> replicas,
             List<Integer> movingTo,
             List<Integer> waitingFor,
-            List<Stalled> stalls) {}
+            List<Stalled> stalls,
+            boolean open) {}
 
     public record Stalled(String feed, List<Integer> streams) {}
 

@@ -3,7 +3,10 @@ package braid.protocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Position;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.Fields;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -38,6 +41,14 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
         return Math.min(MAX_SECTION_SHARDS, (shards - 1) / FEWEST_SECTIONS + 1);
+    }
+
+    /**
+     * Returns whether a producer's batches for hashed tables all go to the first section's intake, and not to that of their
+     * partition. Its id says so by beginning with the bits 001, since every node must send them the same way for ever.
+     */
+    public static boolean usesFirstIntake(long producer) {
+        return producer >>> 61 == 1;
     }
 
     /** Asks who serves Kafka clients now. {@code client} is a hash of the one that wants to know, or 0. */
@@ -94,6 +105,8 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         POSITION,
         /** Like {@link #TIME}, but by the timestamps that Kafka consumers see. Changes of the same stamp may come first. */
         TIMESTAMP,
+        /** Like {@link #TIMESTAMP}, but among the changes that are left, whatever has been removed. */
+        KEPT_TIMESTAMP,
         /** Like {@link #TIME}, but for a millisecond that was taken from a stamp, which may lead the clocks. */
         STAMP_TIME,
         /** The first change from which nothing has been trimmed, or {@link Offset#NONE} if that is still at the given stamp. */
@@ -103,8 +116,15 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
          * a change that is older than another's trimmed one.
          */
         TRIMMED,
-        /** The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader may have got. */
-        GIVEN_EARLIEST
+        /**
+         * The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader may have got since the
+         * stamp of the given position.
+         */
+        GIVEN_EARLIEST,
+        /** Like {@link #GIVEN_EARLIEST}, but costs no log entry, and may miss what a new leader has just given. */
+        RECENT_GIVEN_EARLIEST,
+        /** The last stamp, up to that of the given position, through which all changes are trimmed, deleted, or below the given Kafka offset. */
+        DELETABLE
     }
 
     /** Looks for a point in a stream of a feed's first layout. */
@@ -130,12 +150,29 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param bases for each of those eras, what is added to a position to give its offset
      * @param stranded for {@link Goal#EARLIEST}, how many changes before it are kept and within retention. They lie among
      *     changes that the size limit has taken from other shards, so no offset leads to them
+     * @param gaps in order. With any, {@code changes} is a position as {@link Numbering} defines it
+     * @param deleted how many of the stream's first changes Kafka consumers may no longer read, though they may not be trimmed yet
+     * @param resets whether every consumer may skip what has expired
      */
     @Tag(214)
     public record Offset(
-            long changes, long stamp, int recoveries, List<Long> eras, long first, List<Long> bases, long stranded)
+            long changes,
+            long stamp,
+            int recoveries,
+            List<Long> eras,
+            long first,
+            List<Long> bases,
+            long stranded,
+            long deleted,
+            boolean resets,
+            List<Numbering.Gap> gaps)
             implements Message {
         public static final long NONE = -1;
+
+        /** Returns the position before the stream's first change. */
+        public long origin() {
+            return Numbering.positionAt(0, gaps);
+        }
 
         /** Returns the offset for a consumer that wants all that is kept. If it cannot have that, it is one that has expired. */
         public long beginning() {
@@ -143,7 +180,8 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         }
 
         public String whyStranded() {
-            return ("%d kept changes lie among others that retention.size has removed, and Kafka cannot read across those."
+            return ("%d kept changes lie among others that retention.size has removed, or that a wrong clock misplaced,"
+                            + " and Kafka cannot read across those."
                             + " Read them with the library or HTTP, or go without them: seek to offset %d, or to a later time.")
                     .formatted(stranded, Numbering.of(this).offsetAt(changes));
         }
@@ -205,6 +243,39 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             long connection,
             boolean followsFailure,
             boolean spansNodes) {
+        static final Fields<ProducerBatch> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, ProducerBatch batch) {
+                out.writeSigned(batch.table);
+                out.writeSigned(batch.stream);
+                out.writeSigned(batch.producer);
+                out.writeSigned(batch.epoch);
+                out.writeSigned(batch.sequence);
+                out.writeSigned(batch.count);
+                out.writeSized(batch.changes);
+                out.writeSigned(batch.identity);
+                out.writeSigned(batch.connection);
+                out.writeByte(batch.followsFailure ? 1 : 0);
+                out.writeByte(batch.spansNodes ? 1 : 0);
+            }
+
+            @Override
+            public ProducerBatch read(ByteReader in) {
+                return new ProducerBatch(
+                        (int) in.readSigned(),
+                        (int) in.readSigned(),
+                        in.readSigned(),
+                        (int) in.readSigned(),
+                        (int) in.readSigned(),
+                        (int) in.readSigned(),
+                        in.readSized(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readByte() != 0,
+                        in.readByte() != 0);
+            }
+        };
+
         public ProducerBatch(int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
             this(table, stream, producer, epoch, sequence, count, changes, 0, 0, false, false);
         }

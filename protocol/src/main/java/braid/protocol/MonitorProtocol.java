@@ -41,7 +41,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             Histogram catchUp,
             List<ReplicaMetrics> replicas,
             @Nullable Summary cluster,
-            List<Use> heaviest) {}
+            List<Use> heaviest,
+            long[] trace) {}
 
     /** Counts of times up to each bound and above the one before. The last count has no bound. */
     public record Histogram(long[] boundsMillis, long[] counts, long sumMillis) {}
@@ -101,10 +102,17 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             implements Message {}
 
     /** A node that answered. Its rate is that of the shards that it leads. */
-    public record NodeLoad(int node, long rate, long freeBytes) {}
+    public record NodeLoad(int node, long rate, long freeBytes, int cpuPercent) {}
 
     /** A table's busy cells, in rising order, and their rates. */
-    public record TableMap(String name, int partitions, long busyPartitions, int[] cells, long[] rates) {}
+    public record TableMap(
+            String name,
+            int partitions,
+            long busyPartitions,
+            int[] cells,
+            long[] rates,
+            String retention,
+            String retentionSize) {}
 
     /** The rate of each stream of a table or feed. */
     public record FeedRates(String name, boolean table, long[] rates) {}
@@ -155,6 +163,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         SHORT_OF_A_COPY,
         NO_RETENTION,
         SETTING_IGNORED,
+        UPGRADE_UNFINISHED,
         GROUP_EXPIRED,
         GROUP_UNSAFE,
         GROUP_NEAR_EXPIRY,
@@ -162,10 +171,13 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUP_BEHIND,
         LAG_UNKNOWN,
         RECORDS_DROPPED,
+        SNAPSHOT_INCOMPLETE,
+        COMPACTION_STALLED,
         KEYS_PLACED_APART,
         HELD_BACK,
         TOKENS_SUSPENDED,
         DISK_HUNG,
-        AWAITS_CONSENT
+        AWAITS_CONSENT,
+        KAFKA_CLIENT_REFUSED
     }
 }

@@ -8,6 +8,7 @@ import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.PageList;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
@@ -88,7 +89,9 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         /** Before all that retention has not given up, in any shard. */
         EARLIEST,
         /** At or above every write acknowledged before the request, and below every write sent after the reply. */
-        LATEST
+        LATEST,
+        /** Before the rows of a {@linkplain Lineage#snapshotStamp snapshot} as of {@link #LATEST}. */
+        SNAPSHOT
     }
 
     /**
@@ -125,6 +128,14 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Asks what a reader leaves out that starts at a cursor which {@link Edge#EARLIEST} has given. */
+    @Tag(853)
+    public record FindOmitted(int feed, Cursor start) implements Request<Omitted> {}
+
+    /** Whether retention has removed older changes of the reader's partitions, and whether a snapshot has their latest values. */
+    @Tag(854)
+    public record Omitted(boolean any, boolean hasSnapshot) implements Message {}
+
     /** Starts a subscription after a cursor. A {@code group} that is not empty is named as the reader in the metrics. */
     @Tag(36)
     public record Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes, String group)
@@ -134,26 +145,42 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** The next pages of some of a link's subscriptions, and for each its subscription's id. */
     @Tag(37)
-    public record Deliver(int id, Page page, List<Dates.Shift> shifts) implements Message {
+    public record Deliver(int[] ids, List<Page> pages, List<Dates.Shift> shifts) implements Message {
         static final Fields<Deliver> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Deliver deliver) {
-                out.writeSigned(deliver.id);
-                Page.FIELDS.write(out, deliver.page);
+                out.writeVarint(deliver.ids.length);
+                for (int id : deliver.ids) {
+                    out.writeSigned(id);
+                }
+                PageList.of(deliver.pages).writeTo(out);
                 Records.writeList(out, Dates.Shift.class, deliver.shifts);
             }
 
             @Override
             public Deliver read(ByteReader in) {
-                return new Deliver(
-                        (int) in.readSigned(), Page.FIELDS.read(in), Records.readList(in, Dates.Shift.class));
+                int[] ids = new int[in.readCount(Integer.BYTES)];
+                for (int i = 0; i < ids.length; i++) {
+                    ids[i] = (int) in.readSigned();
+                }
+                return new Deliver(ids, PageList.readFrom(in), Records.readList(in, Dates.Shift.class));
             }
         };
 
+        public Deliver(int id, Page page, List<Dates.Shift> shifts) {
+            this(new int[] {id}, List.of(page), shifts);
+        }
+
+        /** Returns how many pages have an id: all, unless the message is malformed. */
+        public int size() {
+            return Math.min(ids.length, pages.size());
+        }
+
         @Override
         public int sharedBytes() {
-            return page.weight();
+            return PageList.of(pages).weight();
         }
     }
 

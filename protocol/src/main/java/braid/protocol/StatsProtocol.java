@@ -24,6 +24,13 @@ public final class StatsProtocol implements Vocabulary.Protocol {
         }
     }
 
+    @Tag(252)
+    public record GetTrace() implements Request<Trace> {}
+
+    /** The sampled rounds, as {@link braid.model.StageTrace#export} gives them. */
+    @Tag(253)
+    public record Trace(long[] rounds) implements Message {}
+
     /** A name ending in {@code _total} only rises, from 0 at the node's start. */
     public record Counter(String name, long value) {}
 }

@@ -6,6 +6,7 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.LogPoint;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writing. Tags 10 to 29.
+ * Writing. Tags 10 to 29, 810 and 811.
  *
  * <p>A writer keeps a <em>session</em> to each shard: a random id and densely numbered batches. It sends the batches of
  * many sessions to one <em>proxy</em>, a node that passes them on to the shards' leaders along with those of other
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A writer keeps the {@link LogPoint} of each shard's last acknowledgement. A shard whose log has lost it refuses the writer's next
  * batch with {@code WRITER_FORGOTTEN}. Within a session the batches' numbers show that, and a new session {@linkplain Batch#follows
  * names} the point.
+ *
+ * <p>A shard that has ended refuses new batches with {@code MOVED}. Only then may their changes go to the shards that follow it.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
     /** The level at which a writer's batches come to a node, above that of every proxy. */
@@ -45,9 +48,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param dice a random number that the writer keeps, by which writers are spread over proxies
      * @param bytesInATick how much it has lately sent
      * @param direct what the last answer said
+     * @param shardsVersion that of the {@link braid.model.ShardMap} which the writer has, or 0
+     * @param ended a shard that has said {@code MOVED}, or {@link #NO_SHARD}. The answer waits a while for its successors.
      */
     @Tag(10)
-    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct) implements Request<Routes> {}
+    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct, long shardsVersion, int ended)
+            implements Request<Routes> {
+        public static final int NO_SHARD = -1;
+
+        public GetRoutes(String zone, long dice, int bytesInATick, boolean direct) {
+            this(zone, dice, bytesInATick, direct, 0, NO_SHARD);
+        }
+    }
 
     /**
      * Where and when to send.
@@ -55,9 +67,10 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param routes rising by first shard, from 0
      * @param direct whether they lead straight to the leaders
      * @param time has the tick for a writer's {@link braid.link.Pacer}, at phase 0
+     * @param shards those that take changes, or none if the writer's version is no older
      */
     @Tag(11)
-    public record Routes(List<Route> routes, boolean direct, Time time) implements Message {}
+    public record Routes(List<Route> routes, boolean direct, Time time, List<ShardRange> shards) implements Message {}
 
     /** The addresses to try, in order, for the shards from {@code firstShard} up to the next route's. */
     public record Route(int firstShard, List<String> addresses) {}
@@ -77,11 +90,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A stamp that the shard has closed, and its leader's time.
      *
      * @param forgottenThrough the shard remembers every session that has a batch saved above this stamp
-     * @param lastRecovery for other nodes, the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param lastRecovery the checksum of the last restore or forced recovery that the leader knows of, or 0
+     * @param began the shard's {@link ShardRange#since} in the leader's map, or 0
+     * @param stayMicros for how long after its end the shard still answers
      */
     @Tag(13)
-    public record SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery)
-            implements Message {}
+    public record SessionOpened(
+            long since, LeaderTime time, long forgottenThrough, int lastRecovery, long began, long stayMicros)
+            implements Message {
+        public SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery) {
+            this(since, time, forgottenThrough, lastRecovery, 0, Long.MAX_VALUE);
+        }
+    }
 
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}
@@ -103,6 +123,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param tableSum the sum, over the changes, of their tables' {@linkplain braid.model.Feed#identity() identities}. A table's
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
      * @param follows a point that the shard's log must have. It is null once {@code acknowledged} shows the same.
+     * @param ancestry the {@link #ancestryOf} under which the writer has made sure of its writes in the shards before this one, or
+     *     {@link #ANY_ANCESTRY}. {@code FENCED} if the leader knows another.
      */
     public record Batch(
             int shard,
@@ -116,12 +138,19 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             String token,
             @Nullable LeaderTime deadline,
             long tableSum,
-            @Nullable LogPoint follows) {
+            @Nullable LogPoint follows,
+            int ancestry) {
+        /** That of a sender without writes in earlier shards, or that learns of losses by other means. */
+        public static final int ANY_ANCESTRY = 0;
+
         /** The sum of a sender that knows its tables by other means. */
         public static final long ANY_TABLES = 0;
 
         /** The count of a sender that learns of losses by other means. */
         public static final int ANY_RECOVERIES = Integer.MAX_VALUE;
+
+        /** A numbered HTTP request has so many consecutive numbers for its batches, from a multiple of this. */
+        public static final int NUMBERS_OF_A_REQUEST = 64;
 
         private static final int TOKEN_CHARS = 64;
         private static final int OVERHEAD_BYTES = 64;
@@ -141,6 +170,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
                 out.writeSigned(batch.tableSum);
                 Records.writeNullable(out, LogPoint.class, batch.follows);
+                out.writeSigned(batch.ancestry);
             }
 
             @Override
@@ -157,7 +187,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
-                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, LogPoint.class) : null,
+                        in.hasRemaining() ? (int) in.readSigned() : ANY_ANCESTRY);
             }
         };
 
@@ -176,13 +207,31 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES, null);
+            this(
+                    shard,
+                    session,
+                    since,
+                    number,
+                    acknowledged,
+                    changes,
+                    sparse,
+                    recoveries,
+                    "",
+                    null,
+                    ANY_TABLES,
+                    null,
+                    ANY_ANCESTRY);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
         public Batch(
                 int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
             this(shard, session, since, number, acknowledged, changes, sparse, ANY_RECOVERIES);
+        }
+
+        /** Returns a number that changes whenever the shards before one may have lost changes. */
+        public static int ancestryOf(long began, int lastRecovery) {
+            return 2 * (Long.hashCode(began) + lastRecovery) + 1;
         }
 
         public Batch ofToken(String name) {
@@ -198,7 +247,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     name,
                     deadline,
                     tableSum,
-                    follows);
+                    follows,
+                    ancestry);
         }
 
         public Batch until(LeaderTime last) {
@@ -214,7 +264,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     last,
                     tableSum,
-                    follows);
+                    follows,
+                    ancestry);
         }
 
         public Batch forTables(long sum) {
@@ -230,7 +281,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     token,
                     deadline,
                     sum,
-                    follows);
+                    follows,
+                    ancestry);
         }
 
         /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
@@ -264,8 +316,17 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /**
+     * The answers to some batches.
+     *
+     * @param tickMicros the present tick, so that a busy writer follows it at once; or 0
+     */
     @Tag(15)
-    public record Written(List<Ack> acks) implements Message {}
+    public record Written(List<Ack> acks, int tickMicros) implements Message {
+        public Written(List<Ack> acks) {
+            this(acks, 0);
+        }
+    }
 
     /**
      * The outcome of one batch.
@@ -276,7 +337,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param time the leader's, if the batch got as far as that
      * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
      * @param epoch of the stamp; see {@link LogPoint}
-     * @param offsetBase for a frontend's batch of a pinned table, what is added to a position to give a Kafka offset
+     * @param offsetBases for a frontend's batch of a pinned table, what is added to a position to give a Kafka offset: one for each
+     *     change, or one for all
      */
     public record Ack(
             int shard,
@@ -288,7 +350,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Nullable LeaderTime time,
             long leadMillis,
             int epoch,
-            long offsetBase) {
+            long[] offsetBases) {
+        private static final long[] NO_BASES = {};
+
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -301,7 +365,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Records.writeNullable(out, LeaderTime.class, ack.time);
                 out.writeSigned(ack.leadMillis);
                 out.writeSigned(ack.epoch);
-                out.writeSigned(ack.offsetBase);
+                out.writeLongs(ack.offsetBases);
             }
 
             @Override
@@ -316,16 +380,16 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
                         (int) in.readSigned(),
-                        in.readSigned());
+                        in.readLongs());
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null, 0, 0, 0);
+            this(shard, session, number, stamp, sequences, failure, null, 0, 0, NO_BASES);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBase);
+            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis, epoch, offsetBases);
         }
 
         /** Adds the leader's time, and the point in its log that the writer is to keep. */
@@ -340,7 +404,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                     now,
                     leadMillis,
                     point.epoch(),
-                    offsetBase);
+                    offsetBases);
         }
 
         public LogPoint point() {
@@ -350,16 +414,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         public Ack leading(long millis) {
             return millis == leadMillis
                     ? this
-                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBase);
+                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis, epoch, offsetBases);
         }
 
-        public Ack withOffsetBase(long base) {
-            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, base);
+        public Ack withOffsetBases(long[] bases) {
+            return new Ack(shard, session, number, stamp, sequences, failure, time, leadMillis, epoch, bases);
         }
 
         /** Returns the Kafka offset of one of the batch's changes, if its table is pinned. */
         public long offsetOf(int change) {
-            return offsetBase + sequences[change] - 1;
+            return (offsetBases.length == 0 ? 0 : offsetBases[Math.min(change, offsetBases.length - 1)])
+                    + sequences[change]
+                    - 1;
         }
 
         /** Returns when the batch was saved. */
@@ -376,11 +442,42 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * A node lost its way to these shards, so batches sent to them may never be answered.
      *
      * @param secondHand whether the sender only heard of it; such news goes on to writers alone, so it cannot circle
+     * @param elsewhere whether the sender's own link may be the narrow one, so that writers should try another proxy
      */
     @Tag(16)
-    public record Resend(List<Integer> shards, boolean secondHand) implements Message {}
+    public record Resend(List<Integer> shards, boolean secondHand, boolean elsewhere) implements Message {
+        public Resend(List<Integer> shards, boolean secondHand) {
+            this(shards, secondHand, false);
+        }
+    }
 
     /** Writers' batches from another proxy, for one at this level, which answers as if they came from one writer. */
     @Tag(27)
     public record Pass(List<Batch> batches, int level) implements Message {}
+
+    /**
+     * Asks a shard that has ended whether it still has a writer's last acknowledgement.
+     *
+     * @param between if set, only those recoveries are in question, and a shard that they do not concern need not answer
+     */
+    @Tag(810)
+    public record CheckSaved(
+            int shard, LogPoint point, @Nullable RecoverySpan between) implements Request<SavedChecked> {}
+
+    /** The recoveries after one and up to another, each named by its checksum. */
+    public record RecoverySpan(int after, int through) {}
+
+    /** The point that was asked about, if it is kept. Otherwise where the log ends now, or its start if the shard is gone. */
+    @Tag(900)
+    public record SavedChecked(LogPoint kept) implements Message {}
+
+    /**
+     * What a session saved in the shards that had a shard's slots before it.
+     *
+     * @param lastNumber 0 if they know of no batch
+     * @param firstStamp at which the first batch of that number's request was saved
+     * @param forgottenThrough they know of every session that has a batch saved above this stamp
+     */
+    @Tag(811)
+    public record EarlierBatches(long lastNumber, long firstStamp, long forgottenThrough) implements Message {}
 }

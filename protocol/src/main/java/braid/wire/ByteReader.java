@@ -106,8 +106,21 @@ public final class ByteReader {
         return readRaw(readLength());
     }
 
+    /** Reads a value from the next sized part. If it {@code copies} that first, the value keeps no other bytes in memory. */
+    public <T> T readSized(Fields<T> fields, boolean copies) {
+        Bytes bytes = readSized();
+        ByteReader part = (copies ? Bytes.of(bytes.copy()) : bytes).reader();
+        part.decodedBytes = decodedBytes;
+        part.decodedLimit = decodedLimit;
+        try {
+            return fields.read(part);
+        } finally {
+            decodedBytes = part.decodedBytes;
+        }
+    }
+
     /** Reads a count of things that will take this much memory each, and checks it before any is made. */
-    int readCount(int bytesEach) {
+    public int readCount(int bytesEach) {
         int count = readLength();
         decodedBytes += (long) count * bytesEach;
         if (decodedBytes > decodedLimit) {

@@ -43,11 +43,7 @@ final class Formats {
         } else if (type == long[].class) {
             return new Plain(new long[0], (out, value) -> out.writeLongs((long[]) value), ByteReader::readLongs);
         } else if (type == int[].class) {
-            return new Plain(
-                    new int[0],
-                    (out, value) -> out.writeLongs(
-                            Arrays.stream((int[]) value).asLongStream().toArray()),
-                    in -> Arrays.stream(in.readLongs()).mapToInt(n -> (int) n).toArray());
+            return new Plain(new int[0], (out, value) -> writeInts(out, (int[]) value), Formats::readInts);
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
         } else if (type.isSealed()) {
@@ -90,6 +86,19 @@ final class Formats {
             }
             return constant;
         });
+    }
+
+    private static void writeInts(ByteWriter out, int[] ints) {
+        long[] longs = new long[ints.length];
+        Arrays.setAll(longs, i -> ints[i]);
+        out.writeLongs(longs);
+    }
+
+    private static int[] readInts(ByteReader in) {
+        long[] longs = in.readLongs();
+        int[] ints = new int[longs.length];
+        Arrays.setAll(ints, i -> (int) longs[i]);
+        return ints;
     }
 
     private static void writeText(ByteWriter out, String text) {

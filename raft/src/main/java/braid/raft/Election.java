@@ -25,6 +25,9 @@ final class Election {
     private int ticksLeft;
     private int attempts;
 
+    /** Answers the last trial that came while this replica still believed in its leader. */
+    private @Nullable Runnable ignoredTrial;
+
     /** Starts after the inquiry, which found the present term and a test for leaders' logs. */
     Election(ReplicaState self, TermInquiry inquiry, Runnable enterNextTerm) {
         this.self = self;
@@ -43,6 +46,7 @@ final class Election {
         trial = null;
         binding = null;
         attempts = 0;
+        ignoredTrial = null;
         ticksLeft = COURTESY_TICKS + turn();
     }
 
@@ -52,7 +56,10 @@ final class Election {
         ticksLeft = turn();
         if (ticksLeft == 0 && binding == null) {
             startTrial();
+        } else if (ignoredTrial != null) {
+            ignoredTrial.run();
         }
+        ignoredTrial = null;
     }
 
     /** Called while there is no leader. */
@@ -73,6 +80,7 @@ final class Election {
     /** Handles a request of the present term. A replica that is {@code loyal} has a working leader. */
     void onCanvass(int node, long incarnation, Canvass canvass, boolean loyal) {
         if (canvass.binding() ? !mayVoteFor(node) : loyal) {
+            ignoredTrial = canvass.binding() ? null : () -> onCanvass(node, incarnation, canvass, false);
             return;
         }
         boolean stuck = self.maySpeakUnsaved() && !self.mayFound();

@@ -47,6 +47,11 @@ public interface Environment {
     /** Starts to copy what a checkpoint refers to. {@link Raft#onFetched} or {@link Raft#onFetchFailed} follows. */
     void fetch(Checkpoint checkpoint, int fromNode);
 
+    /** Returns whether the files that the log names are here. If not, they are on their way, and a flush follows. */
+    default boolean hasNamedFiles() {
+        return true;
+    }
+
     RandomGenerator random();
 
     Budgets budgets();

@@ -20,6 +20,7 @@ final class Following {
     private boolean believed;
     private boolean leaderInTouch;
     private long leaderCommit;
+    private long leaderSaved;
     private long trustIndex;
     private long matched;
     private long reportedSaved;
@@ -86,6 +87,7 @@ final class Following {
         onHeard(node);
         leaderInTouch = append.inTouch();
         leaderCommit = append.commit();
+        leaderSaved = Math.max(leaderSaved, append.saved());
         if (append.trustIndex() != 0) {
             trustIndex = append.trustIndex();
         }
@@ -138,15 +140,28 @@ final class Following {
         if (leader == Raft.NO_LEADER) {
             return;
         }
-        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex) {
+        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex && self.environment.hasNamedFiles()) {
             self.becomeTrusted();
             self.ceaseToBeCopied();
             ackDue = true;
         }
+        commitWhatBothSaved();
         if (ackDue || saved() > reportedSaved) {
             ackDue = false;
             reportedSaved = saved();
             self.send(leader, RaftMessage.ANYONE, ack(false));
+        }
+    }
+
+    /** Counts as the leader will once it has this replica's ack, so that readers here need not wait for that round trip. */
+    private void commitWhatBothSaved() {
+        long index = Math.min(leaderSaved, saved());
+        if (index > self.commit()
+                && self.isTrusted()
+                && self.isStateSaved()
+                && self.log.entry(index).term() == self.term()
+                && self.log.membersAt(index).hasMajority(node -> node == leader || node == self.node)) {
+            self.commitThrough(index);
         }
     }
 

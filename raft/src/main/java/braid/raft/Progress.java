@@ -17,6 +17,9 @@ final class Progress {
     private static final int RETRY_TICKS = 4;
     private static final int INSTALL_PAUSE_TICKS = 10;
 
+    /** An append is of no use until all of it has arrived, which on a narrow link takes long. */
+    private static final int SLICE_BYTES = 128 << 10;
+
     final int node;
     private final ReplicaState self;
     private long incarnation = RaftMessage.ANYONE;
@@ -35,6 +38,7 @@ final class Progress {
 
     private boolean wantsCommits;
     private long sentCommit;
+    private long sentSaved;
     private boolean sentInTouch;
     private boolean sentLately;
     private boolean noticeDue;
@@ -160,11 +164,24 @@ final class Progress {
             probeAt(self.log.baseIndex());
         }
         while (mayStream()) {
-            send(self.log.after(sent, self.budgets.appendBytes()), inTouch, spare && inTouch == sentInTouch);
+            send(
+                    self.log.after(sent, Math.min(SLICE_BYTES, self.budgets.appendBytes())),
+                    inTouch,
+                    spare && inTouch == sentInTouch);
         }
-        if (probeDue || inTouch != sentInTouch || (sentCommit < self.commit() && (wantsCommits || noticeDue))) {
+        if (probeDue
+                || inTouch != sentInTouch
+                || (noticeDue && sentCommit < self.commit())
+                || (wantsCommits && awaitsNotice())) {
             send(List.of(), inTouch, false);
         }
+    }
+
+    /** It commits by itself what it and the leader have saved. So it needs to hear of a commit only if another follower was quicker. */
+    private boolean awaitsNotice() {
+        boolean paired = trusted && self.members().hasMajority(voter -> voter == node || voter == self.node);
+        long known = paired ? Math.max(sentCommit, Math.min(sentSaved, saved)) : sentCommit;
+        return known < self.commit() || (paired && Math.max(sentCommit, sentSaved) < self.log.savedIndex());
     }
 
     private boolean mayStream() {
@@ -175,7 +192,8 @@ final class Progress {
     }
 
     private void send(List<Entry> entries, boolean inTouch, boolean atLeisure) {
-        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue);
+        Append append = new Append(
+                self.log.position(sent), entries, self.commit(), self.log.savedIndex(), trustIndex, inTouch, probeDue);
         if (atLeisure) {
             self.sendAtLeisure(node, incarnation, append);
         } else {
@@ -183,6 +201,7 @@ final class Progress {
         }
         sent += entries.size();
         sentCommit = self.commit();
+        sentSaved = self.log.savedIndex();
         sentInTouch = inTouch;
         sentLately = true;
         probeDue = false;

@@ -129,7 +129,12 @@ public final class Raft {
                 election().tick();
             }
         }
-        log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), self.budgets.slackBytes());
+        forgetBeyond(self.budgets.slackBytes());
+    }
+
+    /** Frees the log before the checkpoint down to a size, but for what followers need. */
+    public void forgetBeyond(long slackBytes) {
+        log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), slackBytes);
     }
 
     /** Frees the log before the checkpoint down to a size, whoever needs it. Such a follower gets the checkpoint. */
@@ -279,6 +284,15 @@ public final class Raft {
             inquireAgain();
         }
         aside = wanted;
+    }
+
+    /** Gives up the entries above a stamp that are not known to be committed. {@link #forceRecover} must follow at once. */
+    public void giveUpAfter(long stamp) {
+        long kept = log.last().index();
+        while (kept > commitIndex() && log.entry(kept).stamp() > stamp) {
+            kept--;
+        }
+        log.truncateAfter(kept);
     }
 
     /**

@@ -37,6 +37,7 @@ final class RaftFields {
             Records.write(out, LogPosition.class, append.previous());
             Records.writeList(out, Entry.class, append.entries());
             out.writeSigned(append.commit());
+            out.writeSigned(append.saved());
             out.writeSigned(append.trustIndex());
             out.writeByte(append.inTouch() ? 1 : 0);
             out.writeByte(append.wantsAck() ? 1 : 0);
@@ -47,6 +48,7 @@ final class RaftFields {
             return new Append(
                     Records.read(in, LogPosition.class),
                     Records.readList(in, Entry.class),
+                    in.readSigned(),
                     in.readSigned(),
                     in.readSigned(),
                     in.readByte() != 0,

@@ -197,7 +197,7 @@ public final class RaftLog {
         base = new Slot(new Entry(index, term, stamp, Bytes.EMPTY, null), payloadEnd);
     }
 
-    private void truncateAfter(long index) {
+    void truncateAfter(long index) {
         slots.subList((int) (index - baseIndex()), slots.size()).clear();
         membersFrom.tailMap(index, false).clear();
         Map.Entry<Long, Members> latest = requireNonNull(membersFrom.lastEntry());

@@ -3,6 +3,7 @@ package braid.raft;
 import braid.wire.Fields;
 import braid.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one replica of a shard says to another.
@@ -68,14 +69,21 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
             implements Body, Electoral {}
 
     /**
-     * Entries from the leader. With none, it is a commit notice, or a probe if it wants an ack.
+     * Entries from the leader. With none, it is a notice of a commit or a sync, or a probe if it wants an ack.
      *
+     * @param saved how much of the leader's own log is durable
      * @param trustIndex how much of the log the receiving incarnation must save to be trusted, or 0 if not yet known
      * @param inTouch whether the leader hears from a trusted majority
      */
     @Tag(5)
     public record Append(
-            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck)
+            LogPosition previous,
+            List<Entry> entries,
+            long commit,
+            long saved,
+            long trustIndex,
+            boolean inTouch,
+            boolean wantsAck)
             implements Body {
         static final Fields<Append> FIELDS = RaftFields.APPEND;
     }
@@ -132,6 +140,23 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** Goes through a third node, between two that do not reach each other. The message around it stays the origin's. */
     @Tag(17)
     public record Detour(int origin, int target, Electoral content) implements Body {}
+
+    /**
+     * Returns the part of this message that may arrive early, ahead of older messages, if the whole follows in its turn. That
+     * is null if nothing is urgent.
+     */
+    public @Nullable RaftMessage urgentPart() {
+        if (body instanceof Append append) {
+            // Every log has the empty one's position, so this only shows who leads and what is committed.
+            return with(new Append(new LogPosition(0, 0), List.of(), append.commit(), 0, 0, append.inTouch(), false));
+        }
+        return isUrgent() ? this : null;
+    }
+
+    /** Returns whether the whole message is its {@link #urgentPart}. */
+    public boolean isUrgent() {
+        return body instanceof Ack || body instanceof Canvass || body instanceof Vote;
+    }
 
     /** Returns this message with another body. */
     public RaftMessage with(Body other) {

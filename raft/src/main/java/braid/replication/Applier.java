@@ -37,6 +37,16 @@ final class Applier {
         this.bytesForAThread = bytesForAThread;
     }
 
+    /** Returns whether more than empty entries is due. */
+    static boolean hasWork(List<HostedReplica> replicas) {
+        for (HostedReplica replica : replicas) {
+            if (replica.isDueToApply() && replica.unappliedBytes() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void applyAll(List<HostedReplica> replicas) {
         for (HostedReplica replica : replicas) {
             if (replica.isDueToApply()) {

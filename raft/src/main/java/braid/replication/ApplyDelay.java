@@ -19,9 +19,10 @@ final class ApplyDelay {
         maxBytes = budgets.appendBytes() / 16;
     }
 
-    boolean mayWait(long committed, long unappliedBytes, long now) {
+    /** What is committed at the end of a period stays due until it is applied, however often this is asked. */
+    boolean mayWait(long applied, long committed, long unappliedBytes, long now) {
         if (now - periodStart < PERIOD_MICROS) {
-            return busy && unappliedBytes < maxBytes;
+            return busy && applied >= committedAtStart && unappliedBytes < maxBytes;
         }
         busy = now - periodStart < 2 * PERIOD_MICROS && committed - committedAtStart >= BUSY_ENTRIES;
         periodStart = now;

@@ -2,11 +2,14 @@ package braid.replication;
 
 import braid.raft.Entry;
 import braid.raft.RaftMessage;
+import braid.replication.ReplicationProtocol.ExpressMessage;
 import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -18,12 +21,17 @@ import java.util.function.Supplier;
  * after all the node's other processes were known here, and those are then replaced for good. So the process that this
  * node's messages reach wins, and never one that died before its successor started.
  *
+ * <p>While messages queue on their way, heartbeats, acknowledgements and votes are also sent ahead of them. The ordinary messages
+ * still have everything, in order, so the express ones need no order and may be lost.
+ *
  * <p>Silence is counted in this node's own ticks, so a node that was itself paused blames nobody.
  */
 final class Contact {
     private static final int HEARTBEAT_TICKS = 4;
     private static final int SILENT_TICKS = 14;
+
     private static final long MESSAGE_BYTES = 2 << 20;
+    private static final long LAGGING_MESSAGE_BYTES = 256 << 10;
 
     /** How long, and up to what size, Raft messages that are sent at leisure may wait for each other. */
     private static final long LEISURE_MICROS = 90_000;
@@ -64,11 +72,16 @@ final class Contact {
     private long greetingsLeft;
     private int ticksSinceSent = HEARTBEAT_TICKS;
     private long newsAfter;
+    private int ticksSinceExpress = HEARTBEAT_TICKS;
     private boolean told;
 
     private long incarnation;
     private boolean admitted;
     private long received;
+
+    /** The numbers of the messages whose urgent parts have come ahead of them, rising. */
+    private final ArrayDeque<Long> cameAhead = new ArrayDeque<>();
+
     private long echo;
     private boolean wantsUs;
     private boolean reachable;
@@ -117,6 +130,8 @@ final class Contact {
     }
 
     void tick() {
+
+        ticksSinceExpress = Math.min(ticksSinceExpress + 1, HEARTBEAT_TICKS);
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
@@ -133,8 +148,13 @@ final class Contact {
         if (reachable) {
             reachable = false;
             ticksSinceSent = HEARTBEAT_TICKS;
+            ticksSinceExpress = HEARTBEAT_TICKS;
             listener.onUnreachable(node);
         }
+    }
+
+    void suspect() {
+        transport.suspect(node);
     }
 
     void receive(PeerMessage message) {
@@ -160,10 +180,15 @@ final class Contact {
         }
         if (other) {
             tellAgain();
+            cameAhead.clear();
         }
         admitted = restarted || (admitted && !other);
         incarnation = message.incarnation();
         received = message.sequence();
+        boolean wasPreceded = false;
+        while (!cameAhead.isEmpty() && cameAhead.element() <= received) {
+            wasPreceded = cameAhead.remove() == received;
+        }
         echo = message.token();
         wantsUs = message.wanted();
         diskFull = message.diskFull();
@@ -193,7 +218,31 @@ final class Contact {
             listener.onMessagesLost(node);
         }
         for (RaftMessage raftMessage : message.raftMessages()) {
-            listener.onRaftMessage(node, raftMessage);
+            // What a lost leader has left in a slow link trickles in for long, and would put off the election.
+            boolean isLeftOver = !reachable && raftMessage.body() instanceof RaftMessage.Append;
+            if (!isLeftOver && !(wasPreceded && raftMessage.isUrgent())) {
+                listener.onRaftMessage(node, raftMessage);
+            }
+        }
+    }
+
+    /** An express message keeps a node reachable, or says that it has lost this one. Only ordinary ones make it reachable. */
+    void receive(ExpressMessage message) {
+        if (!admitted || message.incarnation() != incarnation || message.sequence() < received) {
+            return;
+        }
+        if (!reachable) {
+            ticksSinceHeard = 0; // Its answer to the new token is on its way.
+        } else if (message.token() - echo > 0) {
+            lose();
+            suspect();
+        } else if (message.token() == echo && message.echo() == token) {
+            ticksSinceHeard = 0;
+            if (!message.raftMessages().isEmpty()
+                    && message.sequence() > (cameAhead.isEmpty() ? received : cameAhead.getLast())) {
+                cameAhead.add(message.sequence());
+                message.raftMessages().forEach(raftMessage -> listener.onRaftMessage(node, raftMessage));
+            }
         }
     }
 
@@ -249,6 +298,7 @@ final class Contact {
     }
 
     void flush() {
+        List<RaftMessage> leaving = messageDue ? outbox : List.of();
         if (messageDue) {
             PeerMessage message = new PeerMessage(
                     ownIncarnation,
@@ -266,6 +316,20 @@ final class Contact {
             ticksSinceSent = 0;
             transport.send(node, message);
         }
+        if ((ticksSinceExpress >= HEARTBEAT_TICKS || !leaving.isEmpty())
+                && (wanted || wantsUs)
+                && transport.isLagging(node)) {
+            sendExpress(told ? leaving : List.of()); // News of processes must come before any Raft message.
+        }
+    }
+
+    private void sendExpress(List<RaftMessage> leaving) {
+        List<RaftMessage> urgent = leaving.stream()
+                .map(RaftMessage::urgentPart)
+                .filter(Objects::nonNull)
+                .toList();
+        ticksSinceExpress = 0;
+        transport.sendExpress(node, new ExpressMessage(ownIncarnation, sent, token, echo, urgent));
     }
 
     private boolean outlivesAllOthers(PeerMessage answer) {
@@ -275,7 +339,8 @@ final class Contact {
 
     private void add(RaftMessage raftMessage) {
         long bytes = bytesOf(raftMessage);
-        if (outboxBytes + bytes > MESSAGE_BYTES) {
+        long total = outboxBytes + bytes;
+        if (total > MESSAGE_BYTES || (total > LAGGING_MESSAGE_BYTES && transport.isLagging(node))) {
             hurry();
             flush();
         }

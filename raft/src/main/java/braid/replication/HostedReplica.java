@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class HostedReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
     private static final long LONGEST_PAUSE_MICROS = 5_000_000;
+    private static final long STUCK_RETRY_MICROS = 100_000;
     /** What the state machine was last told. */
     private record Standing(
             long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {
@@ -53,7 +54,12 @@ final class HostedReplica implements Replica {
 
     private final ApplyDelay laziness;
     private boolean awaited;
+
+    /** Whether what the next entry waits for has failed. */
+    private boolean stuck;
+
     private @Nullable Fetch fetchDue;
+    private @Nullable CompletableFuture<?> namedFiles;
     /** From the start of a fetch until the state machine has the checkpoint. */
     private boolean installing;
 
@@ -66,7 +72,12 @@ final class HostedReplica implements Replica {
         this.shard = shard;
         this.node = node;
         footprint = stored.footprint;
-        io = new ReplicaIo(shard, node, footprint, (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from));
+        io = new ReplicaIo(
+                shard,
+                node,
+                footprint,
+                (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from),
+                this::hasNamedFiles);
         if (stored.state() == null) {
             io.writeState(state);
         }
@@ -156,7 +167,15 @@ final class HostedReplica implements Replica {
 
     /** Another replica's entry may have removed this one since it was prepared. */
     void applyNext() {
-        if (!removed) {
+        CompletableFuture<?> obstacle = removed ? null : machine.obstacle();
+        if (obstacle != null) {
+            Runnable resume = pause();
+            Futures.whenDone(node.loop(), obstacle, gone -> resume.run(), refusal -> {
+                stuck = true;
+                node.loop().schedule(STUCK_RETRY_MICROS, resume);
+            });
+        } else if (!removed) {
+            stuck = false;
             machine.apply(nextEntry());
             applied++;
         }
@@ -276,7 +295,7 @@ final class HostedReplica implements Replica {
 
     @Override
     public boolean isInTouch() {
-        return !removed && !installing && raft.isInTouch() && !waitsForHungDisk();
+        return !removed && !installing && raft.isInTouch() && !stuck && !waitsForHungDisk();
     }
 
     @Override
@@ -319,15 +338,45 @@ final class HostedReplica implements Replica {
 
     @Override
     public void pauseApplying(CompletableFuture<?> until) {
-        CompletableFuture<?> over = new CompletableFuture<>();
-        Runnable resume = () -> {
-            if (over.complete(null) && !removed) {
-                touch();
-            }
-        };
-        pause = over;
-        limitPause(over, resume);
+        Runnable resume = pause();
+        limitPause(pause, resume);
         Futures.whenDone(node.loop(), until, done -> resume.run(), failed -> resume.run());
+    }
+
+    @Override
+    public @Nullable Checkpoint lastCheckpoint() {
+        return raft.log().checkpoint();
+    }
+
+    @Override
+    public void skipTo(Checkpoint checkpoint, int fromNode) {
+        long index = checkpoint.index();
+        if (removed
+                || !stuck
+                || isInstalling()
+                || isLeader()
+                || index <= applied
+                || index > raft.commitIndex()
+                || raft.log().entry(index).term() != checkpoint.term()
+                || raft.log().entry(index).stamp() != checkpoint.stamp()) {
+            return;
+        }
+        LOG.info(
+                "The replica of {} cannot apply its log, and goes on from the checkpoint of node {}", name(), fromNode);
+        installing = true;
+        Futures.whenDone(
+                node.loop(),
+                machine.fetch(checkpoint, fromNode),
+                fetched -> {
+                    if (!removed) {
+                        touch().checkpoint(index, checkpoint.state());
+                        node.commits().whenDurable(() -> restore(checkpoint));
+                    }
+                },
+                refusal -> {
+                    installing = false;
+                    touch();
+                });
     }
 
     @Override
@@ -347,6 +396,22 @@ final class HostedReplica implements Replica {
     public void wantPromptCommits(boolean wanted) {
         awaited = wanted;
         touch().wantPromptCommits(wanted);
+    }
+
+    @Override
+    public void forgetCheckpointed() {
+        raft().forgetBeyond(0);
+    }
+
+    /** Stops applying, and returns what lets it go on. */
+    private Runnable pause() {
+        CompletableFuture<?> over = new CompletableFuture<>();
+        pause = over;
+        return () -> {
+            if (over.complete(null) && !removed) {
+                touch();
+            }
+        };
     }
 
     /** No entry can help a hung disk, so a pause lasts as long as that does. */
@@ -375,9 +440,30 @@ final class HostedReplica implements Replica {
                 && shard >= 0
                 && raft.role() == Role.FOLLOWER
                 && laziness.mayWait(
-                        raft.commitIndex(), unappliedBytes(), node.loop().nowMicros())
+                        applied,
+                        raft.commitIndex(),
+                        unappliedBytes(),
+                        node.loop().nowMicros())
                 && standing.inTouch
                 && standing.holdsFor(this);
+    }
+
+    /** A copy that has failed is begun anew. */
+    private boolean hasNamedFiles() {
+        if (isInstalling()) {
+            return false;
+        }
+        if (namedFiles == null || namedFiles.isCompletedExceptionally()) {
+            namedFiles = machine.fetchNamedFiles();
+            if (!namedFiles.isDone()) {
+                Futures.whenDone(node.loop(), namedFiles, here -> touch(), refusal -> touch());
+            }
+        }
+        boolean areHere = namedFiles.isDone() && !namedFiles.isCompletedExceptionally();
+        if (areHere) {
+            namedFiles = null;
+        }
+        return areHere;
     }
 
     private void startFetch(Fetch fetch) {
@@ -400,6 +486,7 @@ final class HostedReplica implements Replica {
         if (!removed) {
             machine.restore(checkpoint);
             applied = checkpoint.index();
+            stuck = false;
             installing = false;
             touch();
         }

@@ -1,5 +1,7 @@
 package braid.replication;
 
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import java.util.List;
 
 /**
@@ -7,17 +9,14 @@ import java.util.List;
  * nothing makes all of its shards reach theirs at once.
  */
 final class LogMemory {
-    /** For the log that leaders keep for followers that are behind. */
-    private static final int KEPT_PART_OF_HEAP = 4;
 
-    /** For the log that waits for this node's own checkpoints. */
-    private static final int OVERDUE_PART_OF_HEAP = 8;
-
-    private final long heapBytes;
+    private final NodeMemory.Pool sinceCheckpoints;
+    private final NodeMemory.Pool forFollowers;
     private boolean backedUp;
 
-    LogMemory(long heapBytes) {
-        this.heapBytes = heapBytes;
+    LogMemory(NodeMemory memory) {
+        this.sinceCheckpoints = memory.pool(MemoryUse.LOG);
+        this.forFollowers = memory.pool(MemoryUse.KEPT_LOG);
     }
 
     /** Returns whether followers here hold back their leaders, because their checkpoints do not get done. */
@@ -28,12 +27,18 @@ final class LogMemory {
     void tick(List<HostedReplica> replicas) {
         long kept = 0;
         long overdue = 0;
+        long recent = 0;
         for (HostedReplica replica : replicas) {
             kept += replica.raft().log().bytesBeforeCheckpoint();
             overdue += replica.overdueBytes();
+            recent += replica.raft()
+                    .log()
+                    .bytesSinceCheckpoint(replica.raft().log().lastIndex());
         }
-        backedUp = overdue > heapBytes / OVERDUE_PART_OF_HEAP;
-        long keptLimit = heapBytes / KEPT_PART_OF_HEAP;
+        sinceCheckpoints.set(recent);
+        forFollowers.set(kept);
+        backedUp = overdue > sinceCheckpoints.limit();
+        long keptLimit = forFollowers.limit();
         for (HostedReplica replica : replicas) {
             if (kept > keptLimit) {
                 replica.raft().keepAtMost(keptLimit / replicas.size());

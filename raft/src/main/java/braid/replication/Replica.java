@@ -2,12 +2,14 @@ package braid.replication;
 
 import braid.journal.RecordAddress;
 import braid.model.Limits;
+import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard's log, as its state machine sees it. Used only on the loop. */
 public interface Replica {
@@ -78,4 +80,16 @@ public interface Replica {
 
     /** Says whether readers wait here, so that each commit should be reported and applied at once, not in bulk. */
     void wantPromptCommits(boolean wanted);
+
+    /** Frees the log before the checkpoint, as far as no follower is known to need it. */
+    void forgetCheckpointed();
+
+    @Nullable
+    Checkpoint lastCheckpoint();
+
+    /**
+     * Lets a replica that does not lead yet and whose state machine is {@linkplain StateMachine#obstacle stuck} go on from another node's checkpoint, if that is of
+     * an entry that is committed here and not applied. The log stays as it is. Otherwise nothing happens.
+     */
+    void skipTo(Checkpoint checkpoint, int fromNode);
 }

@@ -9,6 +9,7 @@ import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
@@ -18,9 +19,16 @@ final class ReplicaIo implements Environment {
     private final ReplicaEnvironment node;
     private final Footprint footprint;
     private final ObjIntConsumer<Checkpoint> fetcher;
+    private final BooleanSupplier hasNamedFiles;
     private boolean written;
 
-    ReplicaIo(int shard, ReplicaEnvironment node, Footprint footprint, ObjIntConsumer<Checkpoint> fetcher) {
+    ReplicaIo(
+            int shard,
+            ReplicaEnvironment node,
+            Footprint footprint,
+            ObjIntConsumer<Checkpoint> fetcher,
+            BooleanSupplier hasNamedFiles) {
+        this.hasNamedFiles = hasNamedFiles;
         this.shard = shard;
         this.node = node;
         this.footprint = footprint;
@@ -109,6 +117,11 @@ final class ReplicaIo implements Environment {
     @Override
     public void fetch(Checkpoint checkpoint, int fromNode) {
         fetcher.accept(checkpoint, fromNode);
+    }
+
+    @Override
+    public boolean hasNamedFiles() {
+        return hasNamedFiles.getAsBoolean();
     }
 
     @Override

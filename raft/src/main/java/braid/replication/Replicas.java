@@ -15,6 +15,7 @@ import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
 import braid.raft.Tombstone;
+import braid.replication.ReplicationProtocol.ExpressMessage;
 import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ public final class Replicas {
     private final LogMemory memory;
     private final JournalRoom room;
     private final Runnable flush = this::flush;
+    private final Runnable apply = this::apply;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
     private List<HostedReplica> all = List.of();
@@ -72,7 +75,7 @@ public final class Replicas {
             Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
         this.loop = host.loop();
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
-        memory = new LogMemory(host.heapBytes());
+        memory = new LogMemory(host.memory());
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
@@ -128,12 +131,16 @@ public final class Replicas {
         return saved;
     }
 
-    /** Takes a {@link PeerMessage}. */
+    /** Takes a {@link PeerMessage} or an {@link ExpressMessage}. */
     public void onMessage(int fromNode, Message message) {
-        if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
+        boolean fromPeer = fromNode >= 0 && fromNode != surroundings.self();
+        if (fromPeer && message instanceof PeerMessage ordinary) {
+            contacts.get(fromNode).receive(ordinary);
+        } else if (fromPeer && message instanceof ExpressMessage express) {
+            contacts.get(fromNode).receive(express);
+        } else {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
         }
-        contacts.get(fromNode).receive(raftMessages);
         wake();
     }
 
@@ -159,6 +166,7 @@ public final class Replicas {
     /** The connection to a node was reset or has fallen silent. Its shards look for new leaders at once. */
     public void onPeerLost(int node) {
         contacts.lose(node);
+        wake();
     }
 
     /** A node, maybe this one, is about to stop. Its shards record at once if another voter's process has ended. */
@@ -199,6 +207,11 @@ public final class Replicas {
             all = List.copyOf(byShard.values());
             absences.bury(shard, replica.remove(), replica::onRemovalSaved);
         }
+    }
+
+    /** Says which shards are gone for good. Their last replicas must not rebuild those that were removed first. */
+    public void neverRebuild(IntPredicate retired) {
+        absences.ignore(retired);
     }
 
     /** Deletes this node's replica of a shard, and starts an empty one in a term. */
@@ -335,6 +348,11 @@ public final class Replicas {
      * @param knownTerm of the latest era that the shard is known to have had, or 0
      */
     public void forceRecover(int shard, List<Integer> voters, long knownTerm) {
+        forceRecover(shard, voters, knownTerm, Long.MAX_VALUE);
+    }
+
+    /** Does the same without the entries above a stamp, unless they are known to be committed. */
+    public void forceRecover(int shard, List<Integer> voters, long knownTerm, long throughStamp) {
         requireVoters(voters);
         HostedReplica replica = byShard.get(shard);
         if (replica == null) {
@@ -347,6 +365,7 @@ public final class Replicas {
             throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " is being copied to this node. Try again.");
         }
         LOG.warn("Forcing the recovery of shard {} from this node's log: {}", shard, replica.status());
+        replica.touch().giveUpAfter(throughStamp);
         replica.touch().forceRecover(voters, knownTerm, loop.wallMicros());
     }
 
@@ -439,8 +458,11 @@ public final class Replicas {
         all.forEach(HostedReplica::flushLog);
         contacts.flush(isDiskFull());
         commits.flush();
-        applier.applyAll(all);
-        all.forEach(HostedReplica::flushMachine);
+        if (Applier.hasWork(all)) {
+            loop.execute(apply); // A task of its own, so that the messages are on their way meanwhile.
+        } else {
+            apply();
+        }
         boolean hedged = contacts.isHolding() && awaitsCommit();
         if (hedged && hedge == null) {
             hedge = loop.schedule(HEDGE_MICROS, this::onSlowCommit);
@@ -448,6 +470,11 @@ public final class Replicas {
             hedge.cancel();
             hedge = null;
         }
+    }
+
+    private void apply() {
+        applier.applyAll(all);
+        all.forEach(HostedReplica::flushMachine);
     }
 
     private boolean awaitsCommit() {
@@ -501,7 +528,17 @@ public final class Replicas {
                     commits.onEntriesFrom(node);
                     contacts.get(node).onEntries(loop.nowMicros());
                 }
+                secondIfLeaderIsLate(replica, raftMessage);
                 replica.touch().receive(node, raftMessage);
+            }
+        }
+
+        /** Nodes differ in their patience. Once one follower has given the leader up, another needs only to find it late. */
+        private void secondIfLeaderIsLate(HostedReplica replica, RaftMessage raftMessage) {
+            if (raftMessage.body() instanceof RaftMessage.Canvass
+                    && replica.leader() != Raft.NO_LEADER
+                    && replica.leader() != surroundings.self()) {
+                contacts.get(replica.leader()).suspect();
             }
         }
 

@@ -10,7 +10,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes that share shards say to each other. Tags 80 to 99. */
+/** What nodes that share shards say to each other. Tags 80 to 99, and 960. */
 public final class ReplicationProtocol implements Vocabulary.Protocol {
     /**
      * All that one turn of a node's loop has for another node. With no Raft messages it is a heartbeat.
@@ -65,6 +65,15 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             }
         };
     }
+
+    /**
+     * The urgent part of a {@link PeerMessage} that is likely to queue, sent ahead of it. With no Raft messages it is a heartbeat.
+     *
+     * @param sequence that of the sender's last message. If that has arrived, this one's Raft messages are dropped.
+     */
+    @Tag(960)
+    public record ExpressMessage(long incarnation, long sequence, long token, long echo, List<RaftMessage> raftMessages)
+            implements Message {}
 
     /**
      * A process that some node has admitted as another node.

@@ -18,6 +18,14 @@ public interface StateMachine {
      */
     default void prepare(Entry entry) {}
 
+    /**
+     * Returns what the entry that was just prepared must wait for, if anything. It is then not applied, but prepared again afterwards.
+     * If that fails with a {@link braid.model.BraidException}, the replica counts as out of touch until it gets further.
+     */
+    default @Nullable CompletableFuture<?> obstacle() {
+        return null;
+    }
+
     /** Applies the next committed entry. Every entry comes, also those with no payload. */
     void apply(Entry entry);
 
@@ -32,6 +40,11 @@ public interface StateMachine {
      * If it fails with a {@link braid.model.BraidException}, the state is as before.
      */
     CompletableFuture<Void> fetch(Checkpoint checkpoint, int fromNode);
+
+    /** Copies any files that the state or the log names and this node lacks. A follower has not caught up before. */
+    default CompletableFuture<?> fetchNamedFiles() {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Replaces the whole state by a checkpoint that has been fetched. */
     void restore(Checkpoint checkpoint);

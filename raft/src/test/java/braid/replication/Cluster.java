@@ -260,9 +260,13 @@ final class Cluster {
     }
 
     void deliver(Wires.Sent sent) {
-        Node node = nodes.get(sent.to());
+        deliver(sent.from(), sent.to(), sent.message());
+    }
+
+    private void deliver(int from, int to, Message message) {
+        Node node = nodes.get(to);
         if (node != null && node.host.isUp()) {
-            node.host.loop().execute(() -> node.replicas.onMessage(sent.from(), sent.message()));
+            node.host.loop().execute(() -> node.replicas.onMessage(from, message));
         }
     }
 
@@ -291,6 +295,16 @@ final class Cluster {
             @Override
             public void send(int node, Message message) {
                 wires.send(self, node, (PeerMessage) message);
+            }
+
+            @Override
+            public boolean isLagging(int node) {
+                return wires.isJammed(self, node);
+            }
+
+            @Override
+            public void sendExpress(int to, Message message) {
+                wires.sendExpress(self, to, () -> deliver(self, to, message));
             }
 
             @Override

@@ -59,11 +59,20 @@ final class FuzzRun {
         for (int i = 0; i < FAULTS; i++) {
             cluster.world.runFor(random.nextLong(1L << random.nextInt(12, 21)));
             injectFault();
+            if (random.nextInt(4) == 0) {
+                jamAllFrom(random.nextInt(NODES));
+            }
         }
         heal();
         settle();
         restartBesideADeadNode();
         return cluster.world.fingerprint();
+    }
+
+    private void jamAllFrom(int node) {
+        for (int other = 0; other < NODES; other++) {
+            cluster.wires.jam(node, other, random.nextLong(1L << random.nextInt(12, 21)));
+        }
     }
 
     private void injectFault() {

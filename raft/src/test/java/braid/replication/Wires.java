@@ -44,6 +44,7 @@ final class Wires {
     private final Set<Direction> cuts = new HashSet<>();
     private final Map<Direction, Predicate<RaftMessage.Body>> sieves = new HashMap<>();
     private final Map<Direction, PeerMessage> lastSent = new HashMap<>();
+    private final Map<Direction, Long> jams = new HashMap<>();
     private final Map<Direction, Long> lastArrival = new HashMap<>();
     private final Map<Predicate<Sent>, List<Sent>> traps = new LinkedHashMap<>();
 
@@ -66,7 +67,28 @@ final class Wires {
         cuts.remove(new Direction(other, one));
     }
 
+    /** Until {@link #heal}, makes ordinary messages queue for so long. */
+    void jam(int from, int to, long micros) {
+        jams.put(new Direction(from, to), micros);
+    }
+
+    boolean isJammed(int from, int to) {
+        return jams.containsKey(new Direction(from, to));
+    }
+
+    /** Carries an express message, in no order. */
+    void sendExpress(int from, int to, Runnable arrival) {
+        RandomGenerator random = world.random();
+        if (!cuts.contains(new Direction(from, to)) && random.nextDouble() >= mishapChance) {
+            world.schedule(random.nextLong(100, 400), arrival);
+        }
+        if (random.nextDouble() < mishapChance) {
+            world.schedule(random.nextLong(1L << random.nextInt(10, 23)), arrival);
+        }
+    }
+
     void heal() {
+        jams.clear();
         cuts.clear();
         traps.clear();
         sieves.clear();
@@ -141,7 +163,8 @@ final class Wires {
         if (cuts.contains(direction) || random.nextDouble() < mishapChance) {
             return;
         }
-        long arrival = lastArrival.merge(direction, world.nowMicros() + random.nextLong(100, 400), Math::max);
+        long arrival = lastArrival.merge(
+                direction, world.nowMicros() + jams.getOrDefault(direction, 0L) + random.nextLong(100, 400), Math::max);
         boolean late = random.nextDouble() < mishapChance;
         if (late || random.nextDouble() < mishapChance) {
             world.schedule(random.nextLong(1L << random.nextInt(10, 23)), () -> receiver.accept(sent));

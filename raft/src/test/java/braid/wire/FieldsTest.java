@@ -8,6 +8,7 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -87,6 +88,7 @@ class FieldsTest {
                 Batch.class,
                 Ack.class,
                 Piece.class,
+                ProducerBatch.class,
                 PeerMessage.class,
                 RaftMessage.class,
                 RaftMessage.Append.class,
@@ -97,6 +99,9 @@ class FieldsTest {
     }
 
     private Object sampleOf(Type type) throws ReflectiveOperationException {
+        if (type == int[].class) {
+            return random.ints(random.nextInt(4)).toArray();
+        }
         if (type instanceof ParameterizedType list) {
             Type element = list.getActualTypeArguments()[0];
             return List.of(sampleOf(element), sampleOf(element));

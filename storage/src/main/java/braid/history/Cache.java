@@ -4,7 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A map that is bounded in bytes, and drops what was used longest ago. */
+/** A map that is bounded in bytes, and drops what was used longest ago. Safe on any thread. */
 final class Cache<K, V> {
     /** What has not been asked for in this many look-ups has lost its reader. */
     private static final int PATIENCE = 4096;
@@ -19,7 +19,7 @@ final class Cache<K, V> {
     }
 
     @Nullable
-    V get(K key) {
+    synchronized V get(K key) {
         lookUps++;
         Slot<V> slot = slots.get(key);
         if (slot == null) {
@@ -29,7 +29,7 @@ final class Cache<K, V> {
         return slot.value;
     }
 
-    void put(K key, V value, long valueBytes) {
+    synchronized void put(K key, V value, long valueBytes) {
         remove(key);
         slots.put(key, new Slot<>(value, valueBytes, lookUps));
         bytes += valueBytes;
@@ -46,7 +46,7 @@ final class Cache<K, V> {
         }
     }
 
-    void remove(K key) {
+    synchronized void remove(K key) {
         Slot<V> slot = slots.remove(key);
         if (slot != null) {
             bytes -= slot.bytes;
@@ -54,7 +54,7 @@ final class Cache<K, V> {
     }
 
     /** Returns the size at which the values of all the keys in use, and of one more, would fit. */
-    long fairShareBytes() {
+    synchronized long fairShareBytes() {
         return capacityBytes / (slots.size() + 1);
     }
 

@@ -6,12 +6,12 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
@@ -25,11 +25,19 @@ public final class Copies {
     /** What {@link #check} has read: the parts of a file before {@code nextPart}, from the one that it began with. */
     public record Checked(Outline outline, int nextPart, long bytes) {}
 
+    /** A part's place in its file stays the same for as long as these do. */
+    private record FileKey(long edition, long start, int openWindows) {}
+
     private final Archive archive;
     private final int shard;
     private final History history;
     private final Inventory inventory;
     private final HistoryWriter writer;
+
+    /** The file that was last copied from, whose shape costs more to find than a part to read. Belongs to the copier. */
+    private @Nullable FileKey lastFile;
+
+    private @Nullable Shape lastShape;
 
     Copies(Archive archive, int shard, History history, Inventory inventory, HistoryWriter writer) {
         this.archive = archive;
@@ -46,12 +54,12 @@ public final class Copies {
 
     /** Does the same, or else describes what comes before the file's damage. That may be what another replica lacks. */
     public CompletableFuture<Outline> outlineDespiteDamage(long stamp) {
-        return despiteDamage(stamp, Shape::outline);
+        return despiteDamage(stamp, view -> wholeFile(view, stamp), Shape::outline);
     }
 
     /** Reads a part of the file with this start from the disk, and checks it. */
     public CompletableFuture<Bytes> read(long start, int part) {
-        return despiteDamage(start, shape -> {
+        return despiteDamage(start, view -> knownFile(view, start), shape -> {
             if (shape.outline.start() != start || part < 0 || part >= shape.outline.parts()) {
                 throw notHere();
             }
@@ -141,13 +149,25 @@ public final class Copies {
 
     private void onCopied(StoredFile file) {
         inventory.onWritten(file);
+        history.sizes().forget(file.start());
         history.onMoved();
     }
 
     /** The first try notes any damage for this replica's own repair. */
-    private <T> CompletableFuture<T> despiteDamage(long stamp, Function<Shape, T> job) {
-        return onCopier(view -> job.apply(wholeFile(view, stamp)))
+    private <T> CompletableFuture<T> despiteDamage(
+            long stamp, Function<HistoryView, Shape> whole, Function<Shape, T> job) {
+        return onCopier(view -> job.apply(whole.apply(view)))
                 .exceptionallyCompose(refusal -> onCopier(view -> job.apply(soundPart(view, stamp))));
+    }
+
+    private Shape knownFile(HistoryView view, long stamp) {
+        long start = startBefore(view, stamp);
+        FileKey key = new FileKey(view.edition(), start, view.openWindows(start));
+        if (lastShape == null || !key.equals(lastFile)) {
+            lastShape = wholeFile(view, stamp);
+            lastFile = key;
+        }
+        return lastShape;
     }
 
     private Shape wholeFile(HistoryView view, long stamp) {
@@ -163,7 +183,7 @@ public final class Copies {
         int open = view.openWindows(start);
         List<Extent> windows = HistoryFile.use(
                 archive.disk(), shard, start, file -> file.soundWindows(open < 0 ? Summary.MAX_WINDOWS : open));
-        Summary summary = Summary.of(shard, start, windows, Collections.emptySortedMap());
+        Summary summary = Summary.of(shard, start, windows, WindowMasks.NONE);
         boolean ended =
                 open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
         return new Shape(new Outline(start, summary.ends(), ended, !ended), summary.offsets());
@@ -188,7 +208,7 @@ public final class Copies {
         return archive.writer(shard).submit(job).exceptionallyCompose(error -> {
             Throwable cause = Futures.cause(error);
             if (cause instanceof Disk.FullException) {
-                archive.onDiskFull();
+                archive.onNoRoomForCopy();
                 return Futures.refused(ErrorCode.DISK_FULL, "There is no room for the history of shard " + shard + ".");
             }
             return cause instanceof DamageException

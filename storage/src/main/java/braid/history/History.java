@@ -1,6 +1,13 @@
 package braid.history;
 
 import braid.history.WindowEncoder.Logged;
+import braid.host.Worker;
+import braid.index.IndexLayer;
+import braid.index.IndexReader;
+import braid.index.IndexTotals;
+import braid.index.IndexVersion;
+import braid.index.PartitionEnd;
+import braid.index.PartitionIndex;
 import braid.journal.RecordAddress;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -8,6 +15,8 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.TableStamps;
+import braid.readiness.LiveLogs;
 import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +39,15 @@ public final class History {
     private static final Logger LOG = LoggerFactory.getLogger(History.class);
     private static final int MAX_NOTED_DAMAGE = 64;
 
+    /** A file ends early once it may have so many partitions, since its summary is read whole. */
+    private static final int MOST_PARTITIONS_IN_A_FILE = 200_000;
+
+    /** No flush waits for more ends than this. */
+    public static final int MOST_UNFLUSHED = 16_384;
+
+    /** A look-up takes a few microseconds, so fewer are not worth waking another worker. */
+    private static final int PARTITIONS_FOR_A_FINDER = 128;
+
     private final Archive archive;
     private final int shard;
     private final HistoryWriter writer;
@@ -34,11 +55,17 @@ public final class History {
     private final Sealer sealer;
     private final Copies copies;
     private final Borrowing borrowing;
+    private final TableSizes sizes;
+    private final FileRewriter rewriter;
+    private final PartitionIndex index;
+    private final IndexRepair indexRepair;
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
+    private IndexTotals indexed = IndexTotals.EMPTY;
     private long windowsSealed;
     private long checkpointedThrough;
+    private TableStamps checkpointedTrims = TableStamps.NONE;
     private long foreseenTrim;
     private long edition;
     private @Nullable HistoryView historyView;
@@ -56,6 +83,12 @@ public final class History {
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
         this.copies = new Copies(archive, shard, this, inventory, writer);
         this.borrowing = new Borrowing(archive, shard, this, inventory, sealer, writer);
+        this.sizes = new TableSizes(archive, shard, this, inventory);
+        this.rewriter = new FileRewriter(archive, shard, this, inventory, writer);
+        this.index = archive.newIndex(shard, stamp -> !inventory.listed().isDone() || inventory.has(stamp));
+        this.indexRepair = new IndexRepair(archive, shard, this, inventory, index);
+        restoreIndex(manifest);
+
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
         CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
@@ -73,18 +106,32 @@ public final class History {
         return durable;
     }
 
-    /** Adds a window, unless there are no pieces, with the new ends of its partitions' logs, and perhaps ends the file. Completes in order, when durable. */
-    public CompletableFuture<Manifest> seal(
-            List<Piece> pieces, List<Position> endPositions, Journaled journaled, boolean endFile) {
+    /**
+     * Adds a window with what memory has beyond the last, if anything, and perhaps ends the file. The partitions' ends are flushed to
+     * the index if so many have moved. Completes in order, when durable.
+     */
+    public CompletableFuture<Manifest> seal(LiveLogs live, Journaled journaled, boolean endFile, int flushFrom) {
         Manifest before = latest;
+        List<Piece> pieces = live.piecesAfter(before.through());
         if (!pieces.isEmpty()) {
             inventory.onWriting(latest.openStart());
             windowsSealed++;
-            latest = latest.withWindow(pieces, endPositions);
+            latest = latest.withWindow(pieces, live.unflushedEndsAfter(before.through(), PartitionSet.ALL));
         }
-        if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
+        // Other replicas may have all of an earlier release's ends in memory, and must flush at the same window.
+        boolean isOverdue = !latest.isIndexed() && !indexed.version().isEmpty() && flushFrom < Integer.MAX_VALUE;
+        int moved = live.unflushed();
+        boolean endsFile = endFile
+                || latest.openWindows() >= archive.windowsPerFile()
+                || (latest.isIndexed() && latest.flushed().inOpenFile() + moved >= MOST_PARTITIONS_IN_A_FILE);
+        if (moved > 0
+                && (((moved >= flushFrom || isOverdue) && !pieces.isEmpty()) || (endsFile && latest.isIndexed()))) {
+            flush(live.flush(), moved, latest.endPositions()::byPartition);
+        }
+        if (endsFile) {
             latest = latest.withFileEnded();
         }
+        sizes.onSealed(pieces, latest.openWindows() == 0);
         CompletableFuture<Manifest> done = new CompletableFuture<>();
         List<Logged> logged = pieces.stream()
                 .map(piece ->
@@ -94,7 +141,85 @@ public final class History {
                 ? journaled.whenSaved()
                 : CompletableFuture.completedFuture(null);
         sealer.add(new Seal(before, logged, saved, latest, archive.clock().millis(), done));
-        return done;
+        return done.thenApply(manifest ->
+                manifest.carrying(index.unsavedThrough(manifest.flushed().version())));
+    }
+
+    /** Puts some ends of other shards' partitions into the index, before this shard begins. */
+    public void inheritAhead(List<PartitionEnd> ends) {
+        if (!ends.isEmpty()) {
+            flush(
+                    latest.flushed().totals().plus(ends),
+                    ends.size(),
+                    () -> ends.stream().sorted(PartitionEnd.BY_PARTITION));
+        }
+    }
+
+    /** Takes the last of those ends, and begins after them all. */
+    public void inherit(List<PartitionEnd> ends) {
+        IndexTotals totals = latest.flushed().totals().plus(ends);
+        if (latest.isIndexed()) {
+            flush(
+                    totals.at(totals.lastStamp()),
+                    ends.size(),
+                    () -> ends.stream().sorted(PartitionEnd.BY_PARTITION));
+        }
+        goOnFrom(latest.inheriting(totals.lastStamp(), latest.isIndexed() ? List.of() : ends));
+    }
+
+    /** Returns the totals of the version from which {@link #askIndex} answers. */
+    public IndexTotals indexed() {
+        return indexed;
+    }
+
+    /** Returns the ends that the index lacks, in stream order. It is for a history that has just been opened or replaced. */
+    public List<PartitionEnd> unindexedEnds() {
+        return indexed.version().equals(latest.flushed().version()) ? latest.unflushedEnds() : List.of();
+    }
+
+    private void flush(IndexTotals totals, int count, Supplier<Stream<PartitionEnd>> moved) {
+        index.flush(new IndexLayer(latest.flushed().version(), totals.version()), count, moved);
+        latest = latest.withFlush(totals, count);
+        indexed = totals;
+    }
+
+    /** An earlier release may have left more ends than the heap holds. Until the log flushes them, they get a layer of this replica's own. */
+    private void restoreIndex(Manifest manifest) {
+        index.restore(manifest.flushed().version(), manifest.flushed().unsaved());
+        indexed = manifest.flushed().totals();
+        EndPositions ends = manifest.endPositions();
+        if (!manifest.isIndexed() && ends.partitions().length > MOST_UNFLUSHED) {
+            indexed = indexed.plusEach(use -> ends.forEachOf(PartitionSet.ALL, use))
+                    .at(manifest.through());
+            index.flush(new IndexLayer(IndexVersion.EMPTY, indexed.version()), 0, ends::byPartition);
+        }
+    }
+
+    /** Returns where some partitions ended at the last flush. */
+    public CompletableFuture<List<Position>> findFlushedEnds(long[] partitions) {
+        List<Worker> finders = archive.finders(shard, 1 + partitions.length / PARTITIONS_FOR_A_FINDER);
+        List<CompletableFuture<List<Position>>> parts = new ArrayList<>();
+        for (int i = 0; i < finders.size(); i++) {
+            LongStream part = Arrays.stream(
+                    partitions, i * partitions.length / finders.size(), (i + 1) * partitions.length / finders.size());
+            parts.add(index.ask(
+                    finders.get(i), reader -> reader.find(part.sorted().toArray())));
+        }
+        return Futures.all(parts)
+                .thenApply(found -> found.stream().flatMap(List::stream).toList());
+    }
+
+    /** Has a worker answer from the index as of the last flush. */
+    public <T> CompletableFuture<T> askIndex(Function<IndexReader, T> question) {
+        return index.ask(archive.indexReader(), question);
+    }
+
+    public PartitionIndex index() {
+        return index;
+    }
+
+    public IndexRepair indexRepair() {
+        return indexRepair;
     }
 
     /** Returns the number of windows that this process has added. */
@@ -103,12 +228,12 @@ public final class History {
     }
 
     public boolean isBackedUp() {
-        return sealer.isBackedUp();
+        return sealer.isBackedUp() || index.isBackedUp();
     }
 
-    /** Hides the ended files that lie wholly at or below a stamp. They are deleted once that is checkpointed. */
-    public void trim(long throughStamp) {
-        latest = latest.withTrim(throughStamp);
+    /** Hides what each table has in the ended files up to its stamp. It leaves the disk once that is checkpointed. */
+    public void trim(TableStamps through) {
+        latest = latest.withTrim(through);
         historyView = null;
     }
 
@@ -118,7 +243,12 @@ public final class History {
         historyView = null;
     }
 
-    /** Returns the stamp at or below which ended files are hidden from readers. */
+    /** Returns for each table the stamp at or below which its changes are hidden from readers. */
+    public TableStamps trims() {
+        return latest.trims().atLeast(foreseenTrim).atMost(durable.openStart());
+    }
+
+    /** Returns the stamp at or below which ended files are hidden from readers. Single tables may be {@linkplain #trims trimmed further}. */
     public long trimmedThrough() {
         return Math.min(Math.max(latest.trimmedThrough(), foreseenTrim), durable.openStart());
     }
@@ -128,9 +258,20 @@ public final class History {
         return checkpointedThrough;
     }
 
+    TableStamps checkpointedTrims() {
+        return checkpointedTrims;
+    }
+
     public void onCheckpointed(Manifest manifest) {
+        replaceLogBy(manifest);
+        index.onCheckpointed(manifest.flushed().version());
+    }
+
+    private void replaceLogBy(Manifest manifest) {
+        checkpointedTrims = checkpointedTrims.max(manifest.trims());
         checkpointedThrough = Math.max(checkpointedThrough, manifest.through());
         inventory.deleteTrimmed(manifest.trimmedThrough(), manifest.openStart());
+        index.sweepThrough(manifest.trimmedThrough());
     }
 
     /** Returns the retained files that have ended, oldest first. Soon after start-up, some do not show their end yet. */
@@ -140,6 +281,13 @@ public final class History {
         long trimmed = Math.max(latest.trimmedThrough(), foreseenTrim);
         files.addAll(sealer.filesEnding(start -> start < trimmed ? 0 : inventory.bytesOf(start)));
         return files;
+    }
+
+    /** Returns whether one file is known to end at a stamp, and so the next to start there. */
+    public boolean isBetweenFiles(long stamp) {
+        return stamp == latest.openStart()
+                || stamp == durable.openStart()
+                || (stamp < latest.openStart() && inventory.has(stamp));
     }
 
     public boolean hasEndedFiles() {
@@ -157,18 +305,26 @@ public final class History {
 
     /** Reads up to a stamp or the end of the durable history, whichever comes first. */
     public CompletableFuture<RunCollector> read(PartitionSet partitions, Position after, long through, int maxBytes) {
-        return ask((reader, historyView) -> reader.read(historyView, partitions, after, through, maxBytes));
+        return refusingIfTrimmed(
+                historyView -> archive.prefetcher().read(historyView, partitions, after, through, maxBytes));
     }
 
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
-        return trimmedThrough() == 0
+        return trims().highestIn(partitions) == 0
                 ? CompletableFuture.completedFuture(0L)
                 : ask((reader, historyView) -> reader.earliest(historyView, partitions));
     }
 
-    /** Has a worker go through the last trimmed change of each of some partitions, in stream order. */
-    public <T> CompletableFuture<T> withLastTrimmed(PartitionSet partitions, Function<List<Position>, T> use) {
-        return ask((reader, historyView) -> use.apply(reader.lastTrimmed(historyView, partitions)));
+    /**
+     * Has a worker go through each of some partitions' last change up to the furthest trim of any, if that is after a stamp. They come
+     * in any order, and perhaps twice. Returns the highest of those stamps.
+     */
+    public CompletableFuture<Long> surveyLastTrimmed(PartitionSet partitions, long after, Consumer<Position> use) {
+        return ask((reader, view) -> {
+            ShardEnds ends = reader.endsAtTrim(view, view.trims().highestIn(partitions), partitions);
+            ends.forEachAfter(after, partitions, use);
+            return Math.max(after, ends.latest(partitions).stamp());
+        });
     }
 
     /**
@@ -212,6 +368,14 @@ public final class History {
         return borrowing;
     }
 
+    public TableSizes sizes() {
+        return sizes;
+    }
+
+    public FileRewriter rewriter() {
+        return rewriter;
+    }
+
     public Copies copies() {
         return copies;
     }
@@ -232,7 +396,12 @@ public final class History {
 
     /** Returns whether the checks at start-up are done, and nothing is known to be damaged or missing. */
     public boolean isWhole() {
-        return checkedAtStart && damage.isEmpty();
+        return checkedAtStart && !hasDamage();
+    }
+
+    /** Returns whether a history file or the index is known to need repair. */
+    public boolean hasDamage() {
+        return !damage.isEmpty() || index.needsRepair();
     }
 
     /** Says that the file named by a stamp, which reaches another, is sound again. */
@@ -244,13 +413,20 @@ public final class History {
 
     /** Continues from a checkpointed manifest whose files have been copied here. */
     public void restore(Manifest manifest) {
+        restoreIndex(manifest);
+        goOnFrom(manifest);
+    }
+
+    private void goOnFrom(Manifest manifest) {
         latest = manifest;
         durable = manifest;
         foreseenTrim = 0;
         checkpointedThrough = 0;
+        checkpointedTrims = TableStamps.NONE;
+        sizes.forgetAll();
         onMoved();
         sealer.abandon();
-        onCheckpointed(manifest);
+        replaceLogBy(manifest);
     }
 
     public void delete() {
@@ -258,7 +434,16 @@ public final class History {
         damage.clear();
         sealer.abandon();
         inventory.deleteAll();
+        index.delete();
         archive.onDeleted(this);
+    }
+
+    boolean isCheckedAtStart() {
+        return checkedAtStart;
+    }
+
+    boolean isDamaged(StoredFile file) {
+        return !damage.subSet(file.start(), file.end()).isEmpty();
     }
 
     boolean isDeleted() {
@@ -271,6 +456,7 @@ public final class History {
      */
     public void deleteTrimmedEarly() {
         inventory.deleteTrimmed(trimmedThrough(), durable.openStart());
+        index.sweepThrough(trimmedThrough());
     }
 
     /**
@@ -302,8 +488,17 @@ public final class History {
             }
             HistoryView used = historyView();
             return job.apply(used).exceptionallyCompose(error -> {
+                if (Futures.cause(error) instanceof RemovedException removed) {
+                    if (!used.trims().equals(trims())) {
+                        return guarded(job);
+                    }
+                    sizes.onLackOfTrim();
+                    return CompletableFuture.failedFuture(removed.refusal(shard));
+                }
                 if (!(Futures.cause(error) instanceof DamageException found)) {
                     return CompletableFuture.failedFuture(error);
+                } else if (!rewriter.replacing().isDone()) {
+                    return rewriter.replacing().thenCompose(replaced -> guarded(job));
                 } else if (deleted || used.edition() != edition || used.trimmedThrough() != trimmedThrough()) {
                     return guarded(job); // The file may have gone for a good reason.
                 }
@@ -317,7 +512,13 @@ public final class History {
     }
 
     private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, HistoryView, T> question) {
-        return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)))
+        return refusingIfTrimmed(
+                historyView -> archive.readers().submit(reader -> question.apply(reader, historyView)));
+    }
+
+    private <T> CompletableFuture<T> refusingIfTrimmed(Function<HistoryView, CompletableFuture<T>> job) {
+        return guarded(historyView ->
+                        index.reading(historyView.manifest().flushed().version(), () -> job.apply(historyView)))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.cause(error) instanceof TrimmedException trimmed
                                 ? trimmed.refusal(archive.dates())
@@ -327,7 +528,7 @@ public final class History {
     HistoryView historyView() {
         if (historyView == null) {
             long[] starts = inventory.starts(trimmedThrough(), durable.openStart());
-            historyView = new HistoryView(shard, edition, starts, trimmedThrough(), durable);
+            historyView = new HistoryView(shard, edition, starts, trims(), durable, index);
         }
         return historyView;
     }
@@ -347,7 +548,11 @@ public final class History {
                 .surveyed()
                 .thenCompose(surveyed -> borrowing.findLost())
                 .thenAccept(lost -> lost.forEach(this::addDamage))
-                .thenCompose(noted -> archive.writer(shard).submit(() -> writer.repairsBegun(trimmedThrough)))
+                .thenCompose(noted -> indexRepair.survey())
+                .thenCompose(noted -> archive.writer(shard).submit(() -> {
+                    rewriter.deleteDraft();
+                    return writer.repairsBegun(trimmedThrough);
+                }))
                 .thenAccept(starts ->
                         starts.forEach(start -> addDamage(new DamageException(start, "a repair was cut short"))));
         Futures.whenDone(archive.loop(), checked, noted -> checkedAtStart = true, archive.loop()::fail);

@@ -1,7 +1,11 @@
 package braid.history;
 
 import braid.host.Disk;
+import braid.index.IndexVersion;
 import braid.journal.KeptSegments;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The layout of a history file, and one use of it for reading. The file is opened only if some bytes are needed.
  *
  * <pre>
- *   header    magic, version, frame(shard, start, the end positions of all partitions at the start)
+ *   header    magic, version, frame(shard, start, the end positions at the start or their version of the index)
  *   window    frame(directory), blocks                 up to 64 times
  *   summary   frame(summary)                           these two once the file has ended
  *   trailer   frame(end, time of ending, offset of the summary, highest time, loans)
@@ -36,6 +40,8 @@ final class HistoryFile implements Closeable {
     private static final Pattern NAME = Pattern.compile(Pattern.quote(PREFIX) + "(-?[0-9]{1,9})[.].*");
 
     private static final int VERSION = 1;
+    /** About what a partition takes of a directory. */
+    private static final long DIRECTORY_ENTRY_BYTES = 10;
 
     private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
     private static final int PREAMBLE_BYTES = MAGIC.length() + 2;
@@ -47,7 +53,45 @@ final class HistoryFile implements Closeable {
         T apply(HistoryFile file) throws IOException;
     }
 
-    record Header(int shard, long start, Bytes endPositions) {}
+    /** What a file begins with; {@code removedBounds} are those of the tables whose end positions a rewrite has left out. */
+    record Header(
+            int shard,
+            long start,
+            Bytes endPositions,
+            long[] removedBounds,
+            @Nullable IndexVersion index) {
+        /** Makes the header of the file that follows a manifest without open windows. */
+        Header(int shard, Manifest before) {
+            this(
+                    shard,
+                    before.openStart(),
+                    before.endPositions().encode(),
+                    new long[0],
+                    before.isIndexed() ? before.flushed().version() : null);
+        }
+
+        PartitionSet removed() {
+            return new PartitionSet(removedBounds);
+        }
+
+        Header without(PartitionSet tables) {
+            int[] leaving = EndPositions.decode(endPositions, tables).stream()
+                    .mapToInt(end -> PartitionIds.table(end.partition()))
+                    .distinct()
+                    .toArray();
+            List<Position> staying = EndPositions.decode(endPositions, PartitionSet.ALL.without(tables));
+            return new Header(
+                    shard,
+                    start,
+                    EndPositions.encode(staying),
+                    PartitionSet.union(List.of(removed(), PartitionSet.ofTables(leaving)))
+                            .bounds(),
+                    index);
+        }
+    }
+
+    /** A header that lacks nothing is stored so, and has the same length whichever release wrote it. */
+    private record FullHeader(int shard, long start, Bytes endPositions) {}
 
     record Contents(List<Extent> windows, Summary summary) {}
 
@@ -56,25 +100,36 @@ final class HistoryFile implements Closeable {
     private final Disk disk;
     private final int shard;
     private final long start;
+    private final @Nullable String otherName;
     private final LongConsumer onRead;
     private Disk.@Nullable File file;
     private long size;
     private Disk.@Nullable File segment;
     private int segmentId;
 
-    private HistoryFile(Disk disk, int shard, long start, LongConsumer onRead) {
+    private HistoryFile(Disk disk, int shard, long start, @Nullable String otherName, LongConsumer onRead) {
         this.disk = disk;
         this.shard = shard;
         this.start = start;
+        this.otherName = otherName;
         this.onRead = onRead;
     }
 
     /** Reads from a file. Whatever goes wrong with that is thrown as a {@link DamageException}. */
     static <T> T use(Disk disk, int shard, long start, LongConsumer onRead, Use<T> use) {
-        try (HistoryFile file = new HistoryFile(disk, shard, start, onRead)) {
+        return apply(new HistoryFile(disk, shard, start, null, onRead), use);
+    }
+
+    /** Reads from a file that does not have its own name yet. */
+    static <T> T useUnder(String name, Disk disk, int shard, long start, Use<T> use) {
+        return apply(new HistoryFile(disk, shard, start, name, bytes -> {}), use);
+    }
+
+    private static <T> T apply(HistoryFile file, Use<T> use) {
+        try (file) {
             return use.apply(file);
         } catch (IOException | MalformedException e) {
-            throw new DamageException(start, name(shard, start), e);
+            throw new DamageException(file.start, name(file.shard, file.start), e);
         }
     }
 
@@ -103,7 +158,12 @@ final class HistoryFile implements Closeable {
         ByteWriter out = new ByteWriter();
         out.writeRaw(MAGIC);
         out.writeFixed(VERSION, 2);
-        ChecksummedFrames.write(out, Records.encode(Header.class, header));
+        ChecksummedFrames.write(
+                out,
+                header.removed().isEmpty() && header.index == null
+                        ? Records.encode(
+                                FullHeader.class, new FullHeader(header.shard, header.start, header.endPositions))
+                        : Records.encode(Header.class, header));
         return out.view();
     }
 
@@ -166,13 +226,23 @@ final class HistoryFile implements Closeable {
     /** Does the same, and makes their summary. */
     Contents contents(int count) throws IOException {
         List<Extent> windows = new ArrayList<>();
-        TreeMap<Long, Long> masks = new TreeMap<>();
+        WindowMasks[] masks = {WindowMasks.NONE};
+        TreeMap<Integer, Long> bytesByTable = new TreeMap<>();
+        List<PartitionSet> removed = new ArrayList<>();
         follow(wholeHeader().length(), count, windows, (directory, index) -> {
-            for (WindowDirectory.Entry entry : directory.entries()) {
-                masks.merge(entry.partition(), 1L << index, (a, b) -> a | b);
+            masks[0] = masks[0].with(index, directory.entries());
+            for (WindowDirectory.Block block : directory.blocks()) {
+                bytesByTable.merge(
+                        block.table(),
+                        block.totalBytes()
+                                + DIRECTORY_ENTRY_BYTES * block.entries().size(),
+                        Long::sum);
             }
+            removed.add(directory.removed());
         });
-        return new Contents(windows, Summary.of(shard, start, windows, masks));
+        return new Contents(
+                windows,
+                Summary.of(shard, start, windows, masks[0]).withTables(bytesByTable, PartitionSet.union(removed)));
     }
 
     /** Finds as many of the first windows as come before any damage. */
@@ -289,7 +359,7 @@ final class HistoryFile implements Closeable {
 
     private Disk.File open() throws IOException {
         if (file == null) {
-            file = disk.open(name(shard, start));
+            file = disk.open(otherName == null ? name(shard, start) : otherName);
             size = file.size();
         }
         return file;

@@ -1,26 +1,29 @@
 package braid.history;
 
 import braid.host.Disk;
+import braid.index.IndexVersion;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.SearchTime;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.readiness.RunCollector;
 import braid.readiness.Tally;
 import braid.readiness.Visits;
-import braid.wire.Bytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Answers readers from history files. Belongs to one worker, and serves many shards from the same caches. */
+/** Answers readers from history files. Safe on any worker, and serves all shards from the same caches. */
 final class HistoryReader {
     /** A read stops after this many summaries and windows, so that a long search takes turns with other readers. */
     private static final int STEPS = 64;
 
-    private static final int INDEX_CACHE_BYTES = 2 << 20;
+    private static final int INDEX_CACHE_BYTES = 4 << 20;
 
     private record FileKey(long edition, long start, int openWindows) {}
 
@@ -61,21 +64,42 @@ final class HistoryReader {
         Position at = skipTrimmed(historyView, partitions, after);
         for (int step = 0; step < STEPS && !collector.isFull() && at.completeStamp() < collector.through(); step++) {
             at = Position.endOf(step(historyView, partitions, at, collector, maxBytes));
+            // Memory cannot tell that evicted partitions have no news. The index spares their reader every later
+            // summary.
+            if (step == 0
+                    && collector.pieces().isEmpty()
+                    && historyView.manifest().isIndexed()
+                    && !at.isBefore(historyView.ends().latest(partitions))) {
+                return collector;
+            }
         }
         collector.endAt(at.completeStamp());
         return collector;
     }
 
-    /** Returns the stamp of these partitions' last trimmed change, or 0. */
-    long earliest(HistoryView historyView, PartitionSet partitions) {
-        List<Position> endPositions = lastTrimmed(historyView, partitions);
-        return endPositions.isEmpty()
-                ? Stamps.NONE
-                : endPositions.get(endPositions.size() - 1).stamp();
+    /** Returns the ends of the windows with news after a stamp, as far as their file goes, and then the end of that file. */
+    List<Long> windowEndsAfter(HistoryView historyView, PartitionSet partitions, long stamp) {
+        Route route = routeAfter(historyView, partitions, stamp);
+        long[] ends = route.windows.ends();
+        return IntStream.range(route.windows.windowAfter(stamp), ends.length)
+                .filter(index -> (route.ready >>> index & 1) != 0 || index == ends.length - 1)
+                .mapToObj(index -> ends[index])
+                .toList();
     }
 
-    List<Position> lastTrimmed(HistoryView historyView, PartitionSet partitions) {
-        return endPositionsAt(historyView, historyView.firstStart(), partitions);
+    /** Returns the stamp of these partitions' last trimmed change, or 0. */
+    long earliest(HistoryView historyView, PartitionSet partitions) {
+        return historyView.trims().split(partitions).entrySet().stream()
+                .mapToLong(part -> endsAtTrim(historyView, part.getKey(), part.getValue())
+                        .latest(part.getValue())
+                        .stamp())
+                .max()
+                .orElse(Stamps.NONE);
+    }
+
+    /** Returns where these partitions' logs ended at a trim. */
+    ShardEnds endsAtTrim(HistoryView historyView, long trim, PartitionSet partitions) {
+        return endsAt(historyView, trim > historyView.trimmedThrough() ? trim : historyView.firstStart(), partitions);
     }
 
     /** Passes on some partitions' changes between two stamps in the next window that has any. Returns how far it has come. */
@@ -92,8 +116,10 @@ final class HistoryReader {
         }
         index += Long.numberOfTrailingZeros(route.ready >>> index);
         Window window = window(historyView, summary, index);
-        Selection selection =
-                use(historyView, summary.start(), file -> window.read(file, partitions, at, new Visits()));
+        Selection selection = use(
+                historyView,
+                summary.start(),
+                file -> window.read(file, partitions, at, historyView.trims(), new Visits()));
         for (Piece piece : selection.pieces()) {
             if (piece.stamp() <= through) {
                 use.accept(piece.select(selection::isNews));
@@ -105,12 +131,25 @@ final class HistoryReader {
     /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
     long[] countThrough(HistoryView historyView, PartitionSet partitions, long stamp, long[] cuts) {
         Position at = skipTrimmed(historyView, partitions, Position.endOf(stamp));
-        long start = historyView.startBefore(at.stamp());
         Tally tally = new Tally(cuts);
-        endPositionsAt(historyView, start, partitions)
-                .forEach(endPosition -> tally.add(endPosition.partition(), endPosition.sequence()));
+        // A table that is trimmed further has had no change from here to there.
+        historyView
+                .trims()
+                .split(partitions)
+                .forEach((trim, part) -> count(
+                        historyView,
+                        part,
+                        trim > Math.max(at.stamp(), historyView.trimmedThrough()) ? Position.endOf(trim) : at,
+                        tally));
+        return tally.sums();
+    }
+
+    private void count(HistoryView historyView, PartitionSet partitions, Position at, Tally tally) {
+        long start = historyView.startBefore(at.stamp());
+        endsAt(historyView, start, partitions)
+                .totals(partitions, tally.cuts(), end -> tally.add(end.partition(), end.changes()));
         if (at.stamp() == start) {
-            return tally.sums();
+            return;
         }
         Route route = routeAfter(historyView, partitions, at.stamp() - 1);
         Summary summary = route.windows;
@@ -122,7 +161,10 @@ final class HistoryReader {
                     tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
-                    for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))
+                    for (Piece later : use(
+                                    historyView,
+                                    start,
+                                    file -> window.read(file, partitions, at, historyView.trims(), visits))
                             .pieces()) {
                         for (RunIndex run = later.runIndex(); run.next(); ) {
                             tally.add(run.partition(), partitions.contains(run.partition()) ? -run.count() : 0);
@@ -131,7 +173,6 @@ final class HistoryReader {
                 }
             }
         }
-        return tally.sums();
     }
 
     /** Looks for a change whose time is at or after this one, as far as the end of a file or of a window that may have one. */
@@ -147,7 +188,8 @@ final class HistoryReader {
                 return use(
                                 historyView,
                                 summary.start(),
-                                file -> window.read(file, partitions, Position.endOf(after), visits))
+                                file -> window.read(
+                                        file, partitions, Position.endOf(after), historyView.trims(), visits))
                         .pieces()
                         .stream()
                         .filter(piece -> piece.reaches(partitions, moment))
@@ -174,7 +216,10 @@ final class HistoryReader {
         ReadAhead ahead = readAheads.get(key);
         if (ahead == null || !ahead.covers(at)) {
             Window window = window(historyView, summary, index);
-            Selection selection = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
+            Selection selection = use(
+                    historyView,
+                    summary.start(),
+                    file -> window.read(file, partitions, at, historyView.trims(), visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
             ahead = ReadAhead.of(selection, at, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
@@ -189,30 +234,38 @@ final class HistoryReader {
     }
 
     /**
-     * Moves a position past the trimmed files, or refuses if they had a change after it. The first retained file's
-     * header is the last trimmed position of every partition, so the answer is exact.
+     * Moves a position past the trimmed files, or refuses if they had a change after it. The header of the file
+     * at which a table is trimmed has the last trimmed position of each of its partitions, so the answer is exact.
      */
     private Position skipTrimmed(HistoryView historyView, PartitionSet partitions, Position after) {
-        if (after.completeStamp() >= historyView.trimmedThrough()
-                || after.completeStamp() >= historyView.firstStart()) {
+        long stamp = after.completeStamp();
+        if (stamp >= historyView.trims().highest()) {
             return after;
         }
-        List<Position> endPositions = lastTrimmed(historyView, partitions);
-        if (!endPositions.isEmpty() && after.isBefore(endPositions.get(endPositions.size() - 1))) {
-            throw new TrimmedException(after, endPositions.get(endPositions.size() - 1));
-        }
-        return Position.endOf(historyView.firstStart());
+        historyView.trims().split(partitions).tailMap(stamp, false).forEach((trim, part) -> {
+            Position trimmed = endsAtTrim(historyView, trim, part).latest(part);
+            if (trimmed.stamp() != Stamps.NONE && after.isBefore(trimmed)) {
+                throw new TrimmedException(after, trimmed);
+            }
+        });
+        return stamp >= historyView.trimmedThrough() || stamp >= historyView.firstStart()
+                ? after
+                : Position.endOf(historyView.firstStart());
     }
 
-    /** Returns where these partitions' logs ended at the start of a file, in stream order. */
-    private List<Position> endPositionsAt(HistoryView historyView, long start, PartitionSet partitions) {
+    /** Returns where these partitions' logs ended at the start of a file. */
+    private ShardEnds endsAt(HistoryView historyView, long start, PartitionSet partitions) {
         if (start == Stamps.NONE) {
-            return List.of();
+            return new ShardEnds(historyView.index(), IndexVersion.EMPTY, Manifest.EMPTY.endPositions());
+        } else if (historyView.openWindows(start) == 0) {
+            return historyView.ends();
         }
-        Bytes endPositions = historyView.openWindows(start) == 0
-                ? historyView.manifest().endPositions().encode()
-                : use(historyView, start, file -> file.header().endPositions());
-        return EndPositions.decode(endPositions, partitions);
+        HistoryFile.Header header = use(historyView, start, HistoryFile::header);
+        RemovedException.check(header.removed(), partitions, TableStamps.NONE, start);
+        return new ShardEnds(
+                historyView.index(),
+                Objects.requireNonNullElse(header.index(), IndexVersion.EMPTY),
+                new EndPositions(header.endPositions(), false));
     }
 
     /** Returns the way through the file that holds what follows a stamp. */
@@ -228,6 +281,7 @@ final class HistoryReader {
             routes.put(key, route, route.windows.bytes());
         }
         historyView.checkChain(route.windows, stamp);
+        RemovedException.check(route.windows.removed(), partitions, historyView.trims(), start);
         return route;
     }
 

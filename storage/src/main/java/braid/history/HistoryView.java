@@ -1,5 +1,7 @@
 package braid.history;
 
+import braid.index.IndexReader;
+import braid.model.TableStamps;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -9,12 +11,22 @@ import java.util.Arrays;
  *
  * @param edition changes whenever bytes that were in an earlier history view may have moved; no two shards share one
  * @param starts of the retained files, rising; the last is the open file's
- * @param trimmedThrough lies in the first retained file, unless that one is missing
+ * @param trims the stamp for all tables lies in the first retained file, unless that one is missing
  */
-record HistoryView(int shard, long edition, long[] starts, long trimmedThrough, Manifest manifest) {
+record HistoryView(
+        int shard, long edition, long[] starts, TableStamps trims, Manifest manifest, IndexReader.Source index) {
+    /** Returns where the partitions end in all of it. */
+    ShardEnds ends() {
+        return new ShardEnds(index, manifest.flushed().version(), manifest.endPositions());
+    }
+
+    long trimmedThrough() {
+        return trims.all();
+    }
+
     /** Returns the start of the first retained file, up to which everything has been trimmed. */
     long firstStart() {
-        return startBefore(trimmedThrough);
+        return startBefore(trimmedThrough());
     }
 
     /** Returns the start of the file that should hold what follows a retained stamp. */

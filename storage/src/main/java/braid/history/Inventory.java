@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loop's list of the files that a shard has on disk. It learns their names at start-up, which is all that reads
@@ -74,6 +75,24 @@ final class Inventory {
             delete(List.copyOf(
                     files.subMap(file.start(), false, file.end(), false).keySet()));
         }
+    }
+
+    /** Notes a file that was rewritten, and needs no kept segment any more. */
+    void onReplaced(StoredFile file) {
+        StoredFile before = files.remove(file.start());
+        if (before != null) {
+            onDeleted(before);
+            put(file);
+        }
+    }
+
+    @Nullable
+    Long startBelow(long stamp) {
+        return files.lowerKey(stamp);
+    }
+
+    boolean has(long start) {
+        return files.containsKey(start);
     }
 
     void onLoansFound(long start, Loans loans) {

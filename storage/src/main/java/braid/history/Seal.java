@@ -35,11 +35,7 @@ record Seal(
         long start = first.openStart();
         int windows = first.openWindows();
         if (windows == 0) {
-            writer.write(
-                    start,
-                    0,
-                    Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(
-                            shard, start, first.endPositions().encode()))));
+            writer.write(start, 0, Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(shard, first))));
         }
         for (Seal seal : seals) {
             if (!seal.pieces.isEmpty()) {

@@ -2,10 +2,10 @@ package braid.history;
 
 import braid.history.WindowDirectory.Block;
 import braid.history.WindowDirectory.Entry;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.RunIndex;
 import braid.readiness.Visits;
 import braid.wire.ByteReader;
@@ -13,11 +13,13 @@ import braid.wire.Bytes;
 import braid.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
 
-/** What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. */
+/**
+ * What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. A thread
+ * takes the {@link #pieces} of one selection before it begins another.
+ */
 final class Selection {
     private final HistoryFile file;
     private final long windowAfter;
@@ -26,7 +28,8 @@ final class Selection {
     private final Visits visits;
     private final LongHashSet ready = new LongHashSet();
     private final List<Piece> pieces = new ArrayList<>();
-    private final List<Run> runs = new ArrayList<>();
+    private final RunsByStamp runs = RunsByStamp.empty();
+    private int runsTaken;
 
     Selection(HistoryFile file, long windowAfter, PartitionSet partitions, Position after, Visits visits) {
         this.file = file;
@@ -37,19 +40,19 @@ final class Selection {
     }
 
     boolean needs(Block block) {
-        return block.entries().stream().anyMatch(this::isReady);
+        return block.mayHaveSomeOf(partitions) && block.entries().stream().anyMatch(this::isReady);
     }
 
     /** Takes what is wanted of a block, which ends at an offset. */
     void take(Block block, Bytes stored, long endOffset) throws IOException {
-        int before = pieces.size() + runs.size();
+        int before = pieces.size() + runsTaken;
         block.entries().stream().filter(this::isReady).forEach(entry -> ready.add(entry.partition()));
         if (block.codec() == null) {
             takePieces(StoredPiece.decode(stored, endOffset));
         } else {
             takeRuns(block, block.codec(), stored);
         }
-        if (pieces.size() + runs.size() == before) {
+        if (pieces.size() + runsTaken == before) {
             visits.count(0);
         }
     }
@@ -59,9 +62,7 @@ final class Selection {
      * those out expands them, and a window may expand to thousands of times its size.
      */
     List<Piece> pieces() {
-        runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
-        pieces.addAll(Piece.of(runs));
-        runs.clear();
+        runs.drainTo(pieces);
         pieces.sort(Piece.STREAM_ORDER);
         return pieces;
     }
@@ -71,8 +72,19 @@ final class Selection {
         return run.endsAfter(after) && ready.contains(run.partition());
     }
 
-    private void takePieces(List<StoredPiece> listed) throws IOException {
-        listed.removeIf(piece -> !piece.head().hasAny(this::isNews));
+    private void takePieces(List<StoredPiece> all) throws IOException {
+        List<StoredPiece> listed = new ArrayList<>();
+        for (int i = 0; i < all.size(); i++) {
+            Piece head = all.get(i).head();
+            Piece next = all.get(Math.min(i + 1, all.size() - 1)).head();
+            // Pieces of one stamp do not overlap, which rules out most of them without a look at their runs.
+            long end = next.stamp() == head.stamp() && next.partition() > head.partition()
+                    ? next.partition()
+                    : PartitionIds.END;
+            if (partitions.hasSomeIn(head.partition(), end) && head.hasAny(this::isNews)) {
+                listed.add(all.get(i));
+            }
+        }
         List<Bytes> bodies = Bodies.load(file, listed);
         for (int i = 0; i < listed.size(); i++) {
             Piece piece = listed.get(i).head().withBody(bodies.get(i));
@@ -87,7 +99,7 @@ final class Selection {
 
     private void takeRuns(Block block, Codec codec, Bytes stored) {
         int rawBytes = block.entries().stream().mapToInt(Entry::rawBytes).sum();
-        ByteReader in = codec.expand(stored, rawBytes).reader();
+        ByteReader in = runs.expand(codec, stored, rawBytes);
         for (Entry entry : block.entries()) {
             Bytes log = in.readRaw(entry.rawBytes());
             if (isReady(entry)) {
@@ -102,17 +114,20 @@ final class Selection {
 
     /** Adds one partition's runs after the position, and returns how many there were. */
     private int visit(Entry entry, ByteReader log) {
-        int before = runs.size();
+        int before = runsTaken;
         long stamp = windowAfter;
         long sequence = entry.lastSequence() - entry.changes() + 1;
         while (log.hasRemaining()) {
             stamp += log.readVarint();
-            Run run = new Run(stamp, entry.partition(), sequence, (int) log.readVarint(), log.readSized());
-            sequence += run.count();
-            if (run.endsAfter(after)) {
-                runs.add(run);
+            int count = (int) log.readVarint();
+            int length = log.readLength();
+            if (after.isBefore(stamp, entry.partition(), sequence + count - 1)) {
+                runs.add(stamp, entry.partition(), sequence, count, log.position(), length);
+                runsTaken++;
             }
+            log.skip(length);
+            sequence += count;
         }
-        return runs.size() - before;
+        return runsTaken - before;
     }
 }

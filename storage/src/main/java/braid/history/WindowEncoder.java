@@ -2,16 +2,15 @@ package braid.history;
 
 import braid.history.WindowDirectory.Block;
 import braid.history.WindowDirectory.Entry;
+import braid.host.Background;
 import braid.journal.RecordAddress;
 import braid.model.PartitionIds;
 import braid.model.Piece;
-import braid.model.Run;
 import braid.model.RunIndex;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Codec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +72,8 @@ final class WindowEncoder {
         if (compressedLessOthers > 0) {
             addAsTheyAre(pieces);
         } else {
-            addByPartition(Piece.runsOf(pieces.stream().map(Logged::piece).toList()));
+            addByPartition(
+                    new RunsByPartition(pieces.stream().map(Logged::piece).toList()));
         }
     }
 
@@ -113,43 +113,37 @@ final class WindowEncoder {
         return listed;
     }
 
-    private void addByPartition(List<Run> runs) {
-        Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
-        for (Run run : runs) {
-            byPartition
-                    .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
-                    .add(run);
-        }
-        long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();
-        Arrays.sort(partitions);
-        for (long partition : partitions) {
-            add(partition, byPartition.get(partition));
+    private void addByPartition(RunsByPartition runs) {
+        for (int from = 0, to = 0; from < runs.size(); from = to) {
+            long bytes = 0;
+            for (; to < runs.size() && runs.partition(to) == runs.partition(from); to++) {
+                bytes += runs.length(to);
+            }
+            if (!entries.isEmpty() && raw.size() + bytes > BLOCK_BYTES) {
+                endBlock();
+            }
+            add(runs, from, to);
         }
         endBlock();
     }
 
-    private void add(long partition, List<Run> log) {
-        long bytes = 0;
-        for (Run run : log) {
-            bytes += run.changes().length();
-        }
-        if (!entries.isEmpty() && raw.size() + bytes > BLOCK_BYTES) {
-            endBlock();
-        }
+    /** Adds the runs of one partition. */
+    private void add(RunsByPartition runs, int from, int to) {
         int start = raw.size();
         long stamp = after;
-        for (Run run : log) {
-            raw.writeVarint(run.stamp() - stamp);
-            raw.writeVarint(run.count());
-            raw.writeSized(run.changes());
-            stamp = run.stamp();
+        long changes = 0;
+        for (int run = from; run < to; run++) {
+            raw.writeVarint(runs.stamp(run) - stamp);
+            raw.writeVarint(runs.count(run));
+            raw.writeSized(runs.changes(run));
+            stamp = runs.stamp(run);
+            changes += runs.count(run);
         }
-        long lastSequence = log.get(log.size() - 1).lastSequence();
-        long changes = lastSequence - log.get(0).firstSequence() + 1;
-        entries.add(new Entry(partition, stamp, lastSequence, changes, raw.size() - start));
+        entries.add(new Entry(runs.partition(from), stamp, runs.lastSequence(to - 1), changes, raw.size() - start));
     }
 
     private void endBlock() {
+        Background.giveWay();
         Codec.Compressed small = Codec.ZSTD.compress(raw.view());
         Bytes block = small.bytes();
         contents.add(new Content(block, false));

@@ -6,7 +6,7 @@
  * <p>{@link braid.history.History} and {@link braid.history.Copies} belong to the loop. They hand immutable values to
  * the classes that touch files, each of which belongs to one worker.
  *
- * <p>May use: protocol, readiness, journal.
+ * <p>May use: protocol, index, readiness, journal.
  */
 @NullMarked
 package braid.history;

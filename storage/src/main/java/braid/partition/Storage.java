@@ -4,6 +4,7 @@ import braid.history.Archive;
 import braid.history.Manifest;
 import braid.history.RunningClock;
 import braid.host.Host;
+import braid.host.MemoryUse;
 import braid.model.Dates;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
@@ -21,7 +22,14 @@ public final class Storage {
 
     /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. Blocks. */
     public Storage(Host host, int windowsPerFile, Supplier<Dates> dates) {
-        archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES, dates);
+        archive = new Archive(
+                host,
+                visits,
+                windowsPerFile,
+                Math.min(
+                        READ_AHEAD_BYTES,
+                        host.memory().pool(MemoryUse.HISTORY_READS).ceiling()),
+                dates);
     }
 
     /** Is for storage outside a cluster, whose stamps are their own dates. */
@@ -62,6 +70,11 @@ public final class Storage {
     /** Returns the bytes read from history files on behalf of readers. */
     public long bytesRead() {
         return archive.bytesRead();
+    }
+
+    /** Returns the bytes written in order to leave trimmed tables out of files. */
+    public long bytesRewritten() {
+        return archive.bytesRewritten();
     }
 
     /** Returns whether a window has found no room on the disk, and is waiting for it. */

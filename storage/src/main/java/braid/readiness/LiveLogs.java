@@ -2,6 +2,10 @@ package braid.readiness;
 
 import static braid.model.Invariants.check;
 
+import braid.index.IndexTotals;
+import braid.index.IndexVersion;
+import braid.index.PartitionEnd;
+import braid.index.TableTotal;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -12,34 +16,121 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
-/** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
+/** What memory holds of a shard's partition logs: their recent runs, and the ends of those that changed last. */
 public final class LiveLogs {
+    /** What a partition takes of the heap while its end is in memory. */
+    public static final int END_BYTES = 96;
+
     private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
-    private final Map<Integer, TableEnd> tables = new TreeMap<>();
+    private final NavigableMap<Integer, TableEnd> tables = new TreeMap<>();
     private final RunBuffer runs = new RunBuffer();
     private final ReadinessSet readiness;
     private final Visits visits;
     private long lastStamp = Stamps.NONE;
+    private long stampBeforeLast = Stamps.NONE;
     private long lastPartition;
     private long forgottenThrough;
 
-    /** Continues logs that end at these positions, in stream order, with none of their runs in memory. */
-    public LiveLogs(List<Position> endPositions, Visits visits) {
-        this(endPositions, visits, new ReadinessSet(visits));
+    /** Ends that the index has given for partitions that are about to change. */
+    private final Long2ObjectHashMap<Position> lookedUp = new Long2ObjectHashMap<>();
+
+    private long flushedThrough;
+    private int unflushed;
+    private boolean hasEvicted;
+
+    /** As in an {@link IndexVersion}. */
+    private long weightedSum;
+
+    /** Continues from an index and from later ends, in stream order, with none of their runs in memory. */
+    public LiveLogs(IndexTotals indexed, List<PartitionEnd> ends, Visits visits) {
+        this(indexed, ends, visits, new ReadinessSet(visits));
     }
 
-    LiveLogs(List<Position> endPositions, Visits visits, ReadinessSet readiness) {
+    LiveLogs(IndexTotals indexed, List<PartitionEnd> ends, Visits visits, ReadinessSet readiness) {
         this.visits = visits;
         this.readiness = readiness;
-        for (Position endPosition : endPositions) {
-            moveEndPosition(logOf(endPosition.partition()), endPosition.stamp(), endPosition.sequence());
+        flushedThrough = indexed.version().stamp();
+        weightedSum = indexed.version().sum();
+        for (PartitionEnd end : ends) {
+            PartitionLog log = logOf(end.partition());
+            log.lastSequence = end.sequence() - end.changes();
+            moveEndPosition(log, end.stamp(), end.sequence());
+            if (end.stamp() <= flushedThrough) {
+                unflushed--;
+                log.table.unflushed--;
+            }
         }
+        for (TableTotal total : indexed.tables()) {
+            TableEnd table = tableOf(total.lowest());
+            table.include(total.lowest());
+            table.include(total.highest());
+            table.changes += total.changes();
+            table.lastStamp = Math.max(table.lastStamp, total.lastStamp());
+            table.onEvicted(total.lowest(), total.highest(), total.lastStamp());
+            hasEvicted = true;
+        }
+        lastStamp = Math.max(lastStamp, flushedThrough);
         forgottenThrough = lastStamp;
+    }
+
+    /** Returns whether any partition's end is in the index alone. */
+    public boolean hasEvicted() {
+        return hasEvicted;
+    }
+
+    /** Returns whether a partition can be appended to. If not, its end must first be {@linkplain #onLookedUp looked up}. */
+    public boolean knowsEndOf(long partition) {
+        return logs.containsKey(partition) || lookedUp.containsKey(partition) || !mayHaveEvicted(partition);
+    }
+
+    /** Takes ends from the present version of the index, in the place of those that it was given before. */
+    public void onLookedUp(List<Position> ends) {
+        lookedUp.clear();
+        ends.forEach(end -> lookedUp.put(end.partition(), end));
+    }
+
+    /** Returns those of some positions that lie beyond their partitions' ends, which must be known. */
+    public List<PartitionEnd> advancesTo(List<Position> positions) {
+        return positions.stream()
+                .map(to -> new PartitionEnd(
+                        to.partition(), to.stamp(), to.sequence(), to.sequence() - logOf(to.partition()).lastSequence))
+                .filter(end -> end.changes() > 0)
+                .toList();
+    }
+
+    /** Returns how many partitions have changed since the last {@link #flush}. */
+    public int unflushed() {
+        return unflushed;
+    }
+
+    /** Says that all ends go to the index now, and returns its new totals. */
+    public IndexTotals flush() {
+        flushedThrough = lastStamp;
+        unflushed = 0;
+        tables.values().forEach(table -> table.unflushed = 0);
+        return new IndexTotals(
+                new IndexVersion(lastStamp, weightedSum),
+                tables.values().stream().map(TableEnd::total).toList());
+    }
+
+    /** Forgets the partitions that changed longest ago, as far as the index has them and their runs are forgotten. */
+    public void evictDownTo(int partitions) {
+        long through = Math.min(flushedThrough, forgottenThrough);
+        for (PartitionLog log = readiness.oldest();
+                log != null && log.lastStamp <= through && logs.size() > partitions;
+                log = readiness.oldest()) {
+            readiness.remove(log);
+            logs.remove(log.partition);
+            log.table.onEvicted(log.partition, log.partition, log.lastStamp);
+
+            hasEvicted = true;
+        }
     }
 
     /** Adds the shard's next piece in stream order, and returns it with a stamp and its sequence numbers. */
@@ -57,17 +148,18 @@ public final class LiveLogs {
         return piece;
     }
 
-    /** Returns whether memory has all of these partitions' changes after a position, as it does if there are none. */
+    /** Returns whether memory is sure to have all of these partitions' changes after a position, of which there may be none. */
     public boolean covers(PartitionSet partitions, Position after) {
         long stamp = after.completeStamp();
         return stamp >= forgottenThrough
-                || !readiness.anyReadyAfter(
-                        newestInTablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
+                || !(mayHaveEvictedAfter(stamp, partitions)
+                        || readiness.anyReadyAfter(
+                                tablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp));
     }
 
     /** Offers what follows a position that memory {@link #covers}. The partitions that are ready pick the pieces. */
     public void read(PartitionSet partitions, Position after, RunCollector collector) {
-        List<PartitionLog> ready = readiness.readyAfter(after, partitions);
+        List<PartitionLog> ready = readyAfter(after, partitions);
         if (ready.isEmpty()) {
             return;
         }
@@ -97,27 +189,35 @@ public final class LiveLogs {
         }
     }
 
-    /** Returns the sum of these partitions' sequence numbers at the end of a stamp that memory {@link #covers}. */
-    public long countThrough(PartitionSet partitions, long stamp) {
-        long count = countAll(partitions);
+    /** Returns whether a set has some of a table's written partitions and may lack others. */
+    public boolean splitsATable(PartitionSet partitions) {
+        return tablesOf(partitions).stream().anyMatch(table -> table.isSplitBy(partitions));
+    }
+
+    /** Returns the sum of some whole tables' sequence numbers at the end of a stamp that memory {@link #covers}. */
+    public long countTablesThrough(PartitionSet partitions, long stamp) {
+        long count = tablesOf(partitions).stream()
+                .mapToLong(table -> table.changesIn(partitions))
+                .sum();
         long first = runs.firstAfter(Position.endOf(stamp));
-        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), partitions)) {
+        for (PartitionLog log : readyAfter(Position.endOf(stamp), partitions)) {
             count -= runs.changesFrom(first, log);
         }
         return count;
     }
 
-    /** Does the same for the parts between some cuts. It visits every partition that was ever written. */
-    public long[] countThrough(PartitionSet partitions, long stamp, long[] cuts) {
-        Tally tally = new Tally(cuts);
+    /** Counts what any partitions have had from the last flush to such a stamp. That is negative if the stamp is earlier. */
+    public void countFromFlush(PartitionSet partitions, long stamp, Tally tally) {
         long first = runs.firstAfter(Position.endOf(stamp));
-        for (PartitionLog log : readiness.readyAfter(Position.START, partitions)) {
-            tally.add(log.partition, log.lastSequence - runs.changesFrom(first, log));
+        for (TableEnd table : tablesOf(partitions)) {
+            forEachChanged(table, partitions, Math.min(stamp, flushedThrough), log -> {
+                long sinceFlush = log.lastStamp > flushedThrough ? log.lastSequence - log.flushedSequence : 0;
+                tally.add(log.partition, sinceFlush - runs.changesFrom(first, log));
+            });
         }
-        return tally.sums();
     }
 
-    /** Returns the partitions that have changed after a stamp, at no cost for the others. */
+    /** Returns the partitions in memory that have changed after a stamp, at no cost for the others. */
     public Activity activityAfter(long stamp) {
         List<PartitionLog> ready = readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL);
         long countedAfter = Math.max(stamp, forgottenThrough);
@@ -146,19 +246,34 @@ public final class LiveLogs {
         return (runs.end() - runs.firstAfter(Position.endOf(stamp))) * RunBuffer.RUN_BYTES;
     }
 
-    /** Returns where the logs end that have changed after a stamp, in stream order. */
-    public List<Position> endPositionsAfter(long stamp) {
-        List<Position> endPositions = new ArrayList<>();
+    /** Returns where some logs end that have changed after both a stamp and the last flush, in stream order. */
+    public List<PartitionEnd> unflushedEndsAfter(long stamp, PartitionSet partitions) {
+        List<PartitionEnd> ends = new ArrayList<>();
         readiness
-                .readyAfter(Position.endOf(stamp), PartitionSet.ALL)
-                .forEach(log -> endPositions.add(log.endPosition()));
-        Collections.reverse(endPositions);
-        return endPositions;
+                .readyAfter(Position.endOf(Math.max(stamp, flushedThrough)), partitions)
+                .forEach(log -> ends.add(log.end()));
+        Collections.reverse(ends);
+        return ends;
+    }
+
+    public long heapBytes() {
+        return indexBytesAfter(Stamps.NONE) + (long) END_BYTES * logs.size();
     }
 
     /** Returns the stamp of the last change. */
     public long lastStamp() {
         return lastStamp;
+    }
+
+    /** Returns the stamp of a table's last change, or 0. */
+    public long lastStampOf(int table) {
+        TableEnd end = tables.get(table);
+        return end == null ? Stamps.NONE : end.lastStamp;
+    }
+
+    /** Returns the ids of the tables that have ever had a change, rising. */
+    public IntStream tables() {
+        return tables.keySet().stream().mapToInt(id -> id);
     }
 
     /** Frees the runs up to a stamp. Their partitions stay in the readiness set. */
@@ -169,41 +284,89 @@ public final class LiveLogs {
         }
     }
 
-    private long countAll(PartitionSet partitions) {
-        long count = 0;
-        for (TableEnd table : tables.values()) {
-            if (table.isSplitBy(partitions)) {
-                return readiness.readyAfter(Position.START, partitions).stream()
-                        .mapToLong(log -> log.lastSequence)
-                        .sum();
-            }
-            count += table.changesIn(partitions);
+    /** Live readers share one walk of the last entry's partitions. The others go through their own tables. */
+    private List<PartitionLog> readyAfter(Position after, PartitionSet partitions) {
+        if (after.completeStamp() >= stampBeforeLast) {
+            return readiness.readyAfter(after, partitions);
         }
-        return count;
+        List<PartitionLog> ready = new ArrayList<>();
+        readiness.anyReadyAfter(tablesOf(partitions), after, partitions, log -> {
+            ready.add(log);
+            return false;
+        });
+        return ready;
     }
 
-    /** A reader of history asks before each read, and must not walk through all that other tables have had since. */
-    private @Nullable PartitionLog newestInTablesOf(PartitionSet partitions) {
-        PartitionLog newest = null;
-        for (TableEnd table : tables.values()) {
-            PartitionLog last = table.newest;
-            if (last != null
-                    && table.mayMeet(partitions)
-                    && (newest == null || newest.endPosition().isBefore(last.endPosition()))) {
-                newest = last;
+    /**
+     * Visits those of a table's partitions in a set that have changed after a stamp, which is not after the last flush. A stream
+     * of a busy table has far fewer ids than the table has such partitions, and its own are then looked up.
+     */
+    private void forEachChanged(TableEnd table, PartitionSet partitions, long stamp, Consumer<PartitionLog> visitor) {
+        PartitionSet own = partitions.bounds().length < table.unflushed ? table.partOf(partitions) : null;
+        if (own == null || own.size() >= table.unflushed) {
+            readiness.anyReadyAfter(List.of(table), Position.endOf(stamp), partitions, log -> {
+                visitor.accept(log);
+                return false;
+            });
+            return;
+        }
+        long[] bounds = own.bounds();
+        for (int i = 0; i < bounds.length; i += 2) {
+            for (long partition = bounds[i]; partition < bounds[i + 1]; partition++) {
+                PartitionLog log = logs.get(partition);
+                if (log != null && log.lastStamp > stamp) {
+                    visitor.accept(log);
+                }
             }
         }
-        return newest;
+        visits.countExamined((int) own.size(), 0);
+    }
+
+    /** Returns the written tables that have any of some partitions, at no cost for the others. */
+    private List<TableEnd> tablesOf(PartitionSet partitions) {
+        List<TableEnd> found = new ArrayList<>();
+        long[] bounds = partitions.bounds();
+        for (int i = 0, next = 0; i < bounds.length; i += 2) {
+            int end = PartitionIds.table(Math.min(bounds[i + 1] - 1, PartitionIds.END)) + 1;
+            if (next < end) {
+                found.addAll(tables.subMap(Math.max(next, PartitionIds.table(bounds[i])), end)
+                        .values());
+                next = end;
+            }
+        }
+        return found;
+    }
+
+    private boolean mayHaveEvicted(long partition) {
+        TableEnd table = hasEvicted ? tables.get(PartitionIds.table(partition)) : null;
+        return table != null && table.mayHaveEvicted(partition);
+    }
+
+    private boolean mayHaveEvictedAfter(long stamp, PartitionSet partitions) {
+        return hasEvicted
+                && tablesOf(partitions).stream()
+                        .anyMatch(table -> table.evictedThrough > stamp && table.mayMeet(partitions));
     }
 
     private PartitionLog logOf(long partition) {
         PartitionLog log = logs.get(partition);
-        if (log == null) {
-            log = new PartitionLog(
-                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableEnd()));
-            logs.put(partition, log);
+        return log == null ? newLog(partition) : log;
+    }
+
+    private PartitionLog newLog(long partition) {
+        Position end = lookedUp.remove(partition);
+        check(end != null || !mayHaveEvicted(partition), "a partition's end was not looked up");
+        PartitionLog log = new PartitionLog(partition, tableOf(partition));
+        if (end != null) {
+            log.lastStamp = end.stamp();
+            log.lastSequence = end.sequence();
         }
+        logs.put(partition, log);
         return log;
+    }
+
+    private TableEnd tableOf(long partition) {
+        return tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableEnd());
     }
 
     private void moveEndPosition(PartitionLog log, long stamp, long sequence) {
@@ -211,11 +374,19 @@ public final class LiveLogs {
             throw new IllegalStateException("A run is out of stream order: stamp %d, partition %d follows %d, %d"
                     .formatted(stamp, log.partition, lastStamp, lastPartition));
         }
+        stampBeforeLast = stamp > lastStamp ? lastStamp : stampBeforeLast;
         lastStamp = stamp;
         lastPartition = log.partition;
+        if (log.lastStamp <= flushedThrough) {
+            log.flushedSequence = log.lastSequence;
+            unflushed++;
+            log.table.unflushed++;
+        }
+        weightedSum += (sequence - log.lastSequence) * IndexVersion.weightOf(log.partition);
         log.lastStamp = stamp;
+        log.table.lastStamp = stamp;
         log.table.changes += sequence - log.lastSequence;
-        log.table.newest = log;
+
         log.lastSequence = sequence;
         readiness.onChanged(log);
     }

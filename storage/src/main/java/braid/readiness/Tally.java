@@ -18,6 +18,10 @@ public final class Tally {
         sums[at >= 0 ? at + 1 : -at - 1] += changes;
     }
 
+    public long[] cuts() {
+        return cuts;
+    }
+
     public long[] sums() {
         return sums;
     }

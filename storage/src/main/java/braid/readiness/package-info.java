@@ -6,7 +6,7 @@
  * <p>Everything here is a function of the shard's log, so it is the same on every replica and cannot be stale. It has
  * no files, threads or clocks.
  *
- * <p>May use: wire, model.
+ * <p>May use: wire, model, index.
  */
 @NullMarked
 package braid.readiness;

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.WindowEncoder.Logged;
 import braid.host.real.FileDisk;
+import braid.index.IndexReader;
 import braid.journal.RecordAddress;
 import braid.model.Piece;
 import braid.model.Run;
+import braid.model.TableStamps;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,12 +49,14 @@ class WideFileTest {
     public static void main(String[] args) throws IOException {
         try (FileDisk disk = new FileDisk(Path.of(args[0]))) {
             HistoryWriter writer = new HistoryWriter(disk, 0);
-            writer.write(0, 0, Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(0, 0, Bytes.EMPTY))));
+            writer.write(0, 0, Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(0, Manifest.EMPTY))));
             for (int stamp = 1; stamp <= WINDOWS; stamp++) {
                 writer.write(0, stamp, windowAt(stamp));
             }
-            Manifest manifest = new Manifest(2, WINDOWS, 0, WINDOWS, 1, 0, new EndPositions(Bytes.EMPTY));
-            HistoryView view = new HistoryView(0, 1, new long[] {0}, 0, manifest);
+            Manifest manifest = new Manifest(
+                    2, WINDOWS, 0, WINDOWS, 1, TableStamps.NONE, Manifest.EMPTY.endPositions(), Flushed.NOTHING);
+            HistoryView view = new HistoryView(
+                    0, 1, new long[] {0}, TableStamps.NONE, manifest, IndexReader.stored(disk, 0, List.of()));
 
             HistoryWriter restarted = new HistoryWriter(disk, 0);
             check(restarted.checkOpenFile(manifest).equals(Loans.NONE), "nothing is lent");

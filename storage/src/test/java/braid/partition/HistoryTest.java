@@ -3,7 +3,6 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import braid.history.EndPositions;
 import braid.history.Manifest;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -12,6 +11,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.TableStamps;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -282,9 +282,11 @@ class HistoryTest {
 
     @Test
     void aLaterFormatIsRefusedByName() {
-        Bytes state = new Manifest(3, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY)).encode();
+        Bytes state = new Manifest(
+                        5, 0, 0, 0, 0, TableStamps.NONE, Manifest.EMPTY.endPositions(), Manifest.EMPTY.flushed())
+                .encode();
 
-        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 3");
+        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 4");
     }
 
     private long bytesReadUntilServing() {

@@ -1,11 +1,15 @@
 package braid.partition;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.Copies;
+import braid.history.IndexRepair;
 import braid.history.Journaled;
 import braid.history.Manifest;
 import braid.history.Outline;
+import braid.index.IndexFolder;
+import braid.index.IndexLayer;
 import braid.link.Futures;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -21,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One replica's partition logs on a simulated machine, with a log to replay after a crash and a plain twin. */
@@ -35,6 +40,9 @@ final class TestingShard {
     long stamp;
     Bytes checkpoint;
     Journaled journaled = Journaled.NOWHERE;
+
+    /** How many ends must have moved for a flush. Memory keeps none that it can evict. */
+    int flushFrom = Integer.MAX_VALUE;
 
     private final int windowsPerFile;
     private final List<Consumer<PartitionLogs>> log = new ArrayList<>();
@@ -84,9 +92,13 @@ final class TestingShard {
     /** Appends runs of the present stamp, in a piece for each table. */
     void append(List<Run> runs, boolean compress) {
         long at = stamp;
+        long[] partitions = runs.stream().mapToLong(Run::partition).toArray();
         for (Piece piece : Piece.of(runs)) {
             Piece logged = compress ? piece.compressed() : piece;
-            apply(logs -> assertThat(logs.append(at, logged)).isEqualTo(logged));
+            apply(logs -> {
+                lookUp(partitions);
+                assertThat(logs.append(at, logged)).isEqualTo(logged);
+            });
         }
     }
 
@@ -95,7 +107,7 @@ final class TestingShard {
         int index = log.size() + 1;
         apply(logs -> Futures.whenDone(
                 host.loop(),
-                logs.seal(at, journaled, endFile),
+                logs.seal(at, journaled, endFile, flushFrom),
                 manifest -> {
                     assertThat(index).as("seals complete in order").isGreaterThan(checkpointed);
                     checkpoint = manifest.encode();
@@ -167,6 +179,26 @@ final class TestingShard {
         return copied;
     }
 
+    void lookUp(long... partitions) {
+        while (!Arrays.stream(partitions).allMatch(logs::knowsEndOf)) {
+            world.await(logs.lookUp(Arrays.stream(partitions)));
+        }
+    }
+
+    IndexRepair.Source asSource() {
+        return new IndexRepair.Source() {
+            @Override
+            public CompletableFuture<List<IndexLayer>> layers() {
+                return completedFuture(logs.history().index().soundLayers());
+            }
+
+            @Override
+            public CompletableFuture<IndexFolder.Chunk> read(IndexLayer layer, long offset) {
+                return logs.history().index().read(layer, offset);
+            }
+        };
+    }
+
     void apply(Consumer<PartitionLogs> entry) {
         log.add(entry);
         entry.accept(logs);
@@ -175,5 +207,6 @@ final class TestingShard {
     private void open() {
         storage = new Storage(host, windowsPerFile);
         logs = storage.open(ID, checkpoint);
+        logs.keepEnds(0);
     }
 }

@@ -3,6 +3,7 @@ package braid.readiness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.index.IndexTotals;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ReadinessTest {
     private final Visits visits = new Visits();
     private final ReadinessSet readiness = new ReadinessSet(visits);
-    private final LiveLogs logs = new LiveLogs(List.of(), visits, readiness);
+    private final LiveLogs logs = new LiveLogs(IndexTotals.EMPTY, List.of(), visits, readiness);
     private final PlainLogs twin = new PlainLogs();
 
     @Test
@@ -94,6 +95,32 @@ class ReadinessTest {
     }
 
     @Test
+    void aCountExaminesItsOwnPartitionsOrTheChangedOnesWhicheverAreFewer() {
+        for (long partition = 0; partition < 40_000; partition += 2) {
+            append(1, partition);
+        }
+        append(2, 150);
+        append(3, 151);
+        PartitionSet stream = PartitionSet.range(100, 200);
+
+        assertThat(countFromFlush(stream, 2)).isEqualTo(twin.countThrough(stream, 2));
+        assertThat(visits.examined()).isEqualTo(100);
+
+        logs.flush();
+        append(4, 150);
+        assertThat(countFromFlush(stream, 4)).isEqualTo(2);
+        assertThat(visits.examined()).isEqualTo(102);
+
+        for (long partition = 190; partition < 1_000; partition++) {
+            append(5, partition);
+        }
+        for (long stamp = 1; stamp <= 5; stamp++) {
+            assertThat(countFromFlush(stream, stamp))
+                    .isEqualTo(twin.countThrough(stream, stamp) - twin.countThrough(stream, 3));
+        }
+    }
+
+    @Test
     void runsOutOfStreamOrderAreABug() {
         append(2, 8);
 
@@ -127,6 +154,12 @@ class ReadinessTest {
                         .end()
                         .sequence())
                 .isEqualTo(twin.append(stamp, partition, 2, changes) + 1);
+    }
+
+    private long countFromFlush(PartitionSet partitions, long stamp) {
+        Tally tally = new Tally(new long[0]);
+        logs.countFromFlush(partitions, stamp, tally);
+        return tally.sums()[0];
     }
 
     private List<Run> read(Position after) {

@@ -2,6 +2,7 @@ package braid.http;
 
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -10,8 +11,11 @@ import braid.client.Admin;
 import braid.client.SeekOptions;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
+import braid.json.RetentionChoice;
 import braid.json.SeekView;
 import braid.json.StatusView;
+import braid.json.TableChangeView;
+import braid.json.TableDropView;
 import braid.json.TableView;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -33,6 +37,8 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables", AdminRoutes::listTables);
         routes.add(POST, "/v1/tables", AdminRoutes::createTable);
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
+        routes.add(PATCH, "/v1/tables/{table}", AdminRoutes::setTable);
+        routes.add(POST, "/v1/tables/{table}/drop", AdminRoutes::dropTable);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -48,29 +54,49 @@ final class AdminRoutes {
     }
 
     private static void listTables(Exchange exchange) {
-        exchange.reply(
-                OK,
-                admin(exchange)
-                        .list()
-                        .thenApply(feeds -> Map.of(
-                                "tables",
-                                feeds.stream()
-                                        .filter(Feed::isTable)
-                                        .map(TableView::of)
-                                        .toList())));
+        exchange.reply(OK, TableView.list(admin(exchange)).thenApply(tables -> Map.of("tables", tables)));
     }
 
     private static void createTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
+        Body body = new Body(
+                exchange, "name", "partitions", "partition_by", "streams", "keep", "retention", "retention_size");
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
         exchange.reply(
                 CREATED,
                 TableView.create(
-                        admin(exchange), body.text("name"), body.number("partitions"), partitionBy, streams(body)));
+                        admin(exchange),
+                        body.text("name"),
+                        body.number("partitions"),
+                        partitionBy,
+                        streams(body),
+                        body.optionalText("keep").orElse(TableView.KEEP_CHANGES),
+                        retention(body).forNewTable()));
     }
 
     private static void showTable(Exchange exchange) {
-        exchange.reply(OK, table(exchange).thenApply(TableView::of));
+        exchange.reply(OK, table(exchange).thenCompose(own -> TableView.of(admin(exchange), own)));
+    }
+
+    private static void setTable(Exchange exchange) {
+        Body body = new Body(exchange, "keep", "complete", "retention", "retention_size", "force");
+        TableChangeView.Asked asked = new TableChangeView.Asked(
+                exchange.name(),
+                retention(body),
+                body.optionalText("keep").orElse(null),
+                body.flag("complete"),
+                body.flag("force"));
+        exchange.reply(OK, TableChangeView.run(exchange.client(), admin(exchange), asked));
+    }
+
+    private static void dropTable(Exchange exchange) {
+        exchange.reply(
+                OK, TableDropView.run(admin(exchange), exchange.name(), new Body(exchange, "force").flag("force")));
+    }
+
+    private static RetentionChoice retention(Body body) {
+        return RetentionChoice.parse(
+                body.optionalText("retention").orElse(null),
+                body.optionalText("retention_size").orElse(null));
     }
 
     /** Looks up the table that the path names. */
@@ -138,10 +164,11 @@ final class AdminRoutes {
     }
 
     private static void seek(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "to", "offset", "stream", "feed", "preview");
+        Body body = new Body(exchange, "to", "offset", "as_in", "stream", "feed", "preview");
         SeekOptions options = SeekView.options(
                 body.optionalText("to").orElse(null),
                 body.optionalLong("offset").orElse(null),
+                body.optionalText("as_in").orElse(null),
                 body.optionalNumber("stream").orElse(null),
                 body.optionalText("feed").orElse(null));
         exchange.reply(OK, SeekView.run(exchange.groups(), exchange.name(), options, !body.flag("preview")));

@@ -74,7 +74,7 @@ abstract sealed class Answer {
 
     final ReadPosition.View progressTo(ReadPosition place) {
         given = place.cursor();
-        return ReadPosition.at(place.cursor()).view(false, dates());
+        return new ReadPosition(place.cursor(), null, null, place.endsSnapshot()).view(false, dates());
     }
 
     final int unsentBytes() {
@@ -186,7 +186,7 @@ abstract sealed class Answer {
         /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
         void progress(ReadPosition place) throws IOException {
-            addEvent("progress", progressTo(place));
+            addEvent(place.endsSnapshot() ? "snapshot_complete" : "progress", progressTo(place));
             send(false);
         }
 

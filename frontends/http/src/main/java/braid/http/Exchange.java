@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.BraidClient;
 import braid.client.Groups;
+import braid.host.real.AdmissionQueue;
 import braid.host.real.MemoryBudget;
 import braid.json.Json;
 import braid.link.Futures;
@@ -47,6 +48,9 @@ import org.slf4j.LoggerFactory;
 final class Exchange {
     static final String JSON = "application/json";
 
+    /** Longer than a failover. */
+    private static final long STALL_NANOS = 5_000_000_000L;
+
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
     /** A step towards the answer. */
@@ -63,6 +67,7 @@ final class Exchange {
     private final Channel channel;
     private final HttpRequest request;
     private final HttpConnection connection;
+    private final Runnable endTurn;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
     private final CompletableFuture<BraidException> clientMayHaveLeft = new CompletableFuture<>();
@@ -76,9 +81,11 @@ final class Exchange {
     private @Nullable Gzip gzip;
     private boolean keepAlive;
     private boolean streaming;
+    private boolean awaitsMemory;
     private boolean ended;
 
-    Exchange(Site site, Channel channel, HttpRequest request, Bytes body, HttpConnection connection) {
+    Exchange(Site site, Channel channel, HttpRequest request, Bytes body, HttpConnection connection, Runnable endTurn) {
+        this.endTurn = endTurn;
         this.site = site;
         this.channel = channel;
         this.request = request;
@@ -359,14 +366,49 @@ final class Exchange {
 
     /** What the handler keeps of the body is its own to account for. */
     void dropBody() {
-        body = Bytes.EMPTY;
-        connection.account();
+        if (!awaitsMemory) {
+            body = Bytes.EMPTY;
+            connection.account();
+            endTurn.run();
+        }
+    }
+
+    /**
+     * Takes a step once its memory is granted, and keeps the body until then. It waits as long as the work ahead of it moves. The
+     * memory is given back when the exchange has ended and the result for its {@link #reply} has come.
+     */
+    void withMemory(AdmissionQueue.Reservation reservation, Step step) throws IOException {
+        onEnd(() -> outcome.whenComplete((result, failure) -> reservation.close()));
+        if (reservation.isGranted()) {
+            step.run();
+            return;
+        }
+        awaitsMemory = true;
+        Runnable meanwhile = () -> {
+            connection.onWaitForNode();
+            if (clientMayHaveLeft.isDone()) {
+                fail(clientMayHaveLeft.join());
+            } else if (reservation.stalledNanos() > STALL_NANOS) {
+                fail(new BraidException(
+                        ErrorCode.OVERLOADED,
+                        "This node has too many unsaved writes. Try later, or another node.",
+                        1000));
+            }
+        };
+        when(reservation.await(site.loop, meanwhile), over -> {
+            awaitsMemory = false;
+            if (!ended) {
+                step.run();
+            }
+            dropBody();
+        });
     }
 
     /** Lets go of whatever made the answer, so that a reader who is slow to take it keeps only the socket's copy. */
     void end() {
         if (!ended) {
             ended = true;
+            endTurn.run();
             endListeners.forEach(Runnable::run);
             endListeners.clear();
             onWritable = () -> {};

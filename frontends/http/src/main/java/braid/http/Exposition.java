@@ -1,6 +1,8 @@
 package braid.http;
 
 import braid.json.UseView;
+import braid.model.StageTrace;
+import braid.model.StageTrace.Stage;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -24,7 +26,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -46,6 +50,7 @@ final class Exposition {
         Exposition exposition = new Exposition();
         metrics.counters().forEach(exposition::add);
         exposition.addWaits(metrics);
+        exposition.addStages(metrics.trace());
         exposition.addReplicas(metrics.replicas());
         exposition.addHeaviest(metrics.heaviest());
         Summary cluster = metrics.cluster();
@@ -96,6 +101,20 @@ final class Exposition {
                 .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, waits.counts()))
                 .sum(waits.sumMillis() / 1e3)
                 .build();
+    }
+
+    private void addStages(long[] rounds) {
+        StageTrace trace = new StageTrace(rounds.length);
+        trace.add(rounds);
+        var stages = trace.summarize();
+        List<Map.Entry<Labels, Double>> points = new ArrayList<>();
+        for (Stage stage : EnumSet.range(Stage.GATHERED, Stage.SENT)) {
+            var took = stages.get(stage);
+            Labels labels = Labels.of("stage", stage.label());
+            points.add(Map.entry(labels.add("figure", "mean"), took == null ? Double.NaN : took.meanMicros() / 1e6));
+            points.add(Map.entry(labels.add("figure", "p99"), took == null ? Double.NaN : took.p99Micros() / 1e6));
+        }
+        gauges("stage_seconds", points, Map.Entry::getKey, Map.Entry::getValue);
     }
 
     private void addReplicas(List<ReplicaMetrics> replicas) {

@@ -1,9 +1,12 @@
 package braid.http;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.host.Loop;
 import braid.host.real.ConnectionLimit;
 import braid.host.real.InputBuffer;
 import braid.host.real.MemoryBudget;
+import braid.host.real.ReadTurn;
 import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_BYTES = 16 << 20;
 
+    /** What a body of unknown length reserves for its turn. */
+    private static final int CHUNKED_BYTES = 1 << 20;
+
     private static final int PIPELINED = 16;
     private static final int FIELD_OVERHEAD_BYTES = 64;
     /** More than the decoder takes of one head. */
@@ -63,6 +69,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private long largestHeadBytes;
     private @Nullable HttpRequest head;
     private @Nullable BraidException unwelcome;
+    private @Nullable ReadTurn turn;
+    private Loop.Timer looks = () -> {};
     private boolean refused;
     private boolean inputClosed;
     private boolean progressed;
@@ -172,6 +180,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void channelInactive(ChannelHandlerContext context) {
         deadline.cancel();
         body.clear();
+        endOfBody().run();
         unfinished.close();
         unanswered.close();
         for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
@@ -224,8 +233,59 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void onContent(ByteBuf content) {
-        checkSize((long) body.size() + content.readableBytes());
+        int arrived = content.readableBytes();
+        checkSize((long) body.size() + arrived);
         body.append(content);
+        HttpRequest request = head;
+        if (turn != null) {
+            turn.onBytes(arrived);
+        } else if (request != null && !refused && needsTurn(request)) {
+            String path = request.uri().split("[?]", 2)[0];
+            turn = new ReadTurn(
+                    site.budget,
+                    MemoryBudget.accountOf(path, channel),
+                    HttpUtil.getContentLength(request, (long) CHUNKED_BYTES),
+                    site.loop,
+                    this::readIfInTurn);
+            looks = site.loop.every(ReadTurn.LOOK_MILLIS * 1000, () -> {
+                requireNonNull(turn).look();
+                readIfInTurn();
+            });
+            readIfInTurn();
+        }
+    }
+
+    private boolean needsTurn(HttpRequest request) {
+        return exchanges.isEmpty()
+                && channel.config().isAutoRead()
+                && body.size() >= ReadTurn.FIRST_BYTES
+                && HttpUtil.getContentLength(request, (long) body.size()) > MemoryBudget.SMALL_BYTES;
+    }
+
+    private void readIfInTurn() {
+        if (turn != null) {
+            channel.config().setAutoRead(turn.hasBegun());
+            if (!channel.config().isAutoRead()) {
+                unfinished.onProgress();
+            }
+        }
+    }
+
+    /** Ends the reading of a body, and returns what ends its turn. */
+    private Runnable endOfBody() {
+        ReadTurn last = turn;
+        turn = null;
+        looks.cancel();
+        if (last == null) {
+            return () -> {};
+        }
+        channel.config().setAutoRead(true);
+        return last::end;
+    }
+
+    /** Says that a request waits for the node, so that the time does not count against its client. */
+    void onWaitForNode() {
+        unanswered.onProgress();
     }
 
     private void onComplete(HttpRequest request) {
@@ -234,7 +294,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             deadline = site.loop.schedule(IDLE_MICROS, this::closeIfStranger);
         }
         Bytes whole = Bytes.of(body.finish(Unpooled.EMPTY_BUFFER, 0));
-        exchanges.add(new Exchange(site, channel, request, whole, this));
+        exchanges.add(new Exchange(site, channel, request, whole, this, endOfBody()));
         head = null;
         account();
         if (exchanges.size() == 1) {
@@ -272,6 +332,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void closeWith(FullHttpResponse refusal) {
         refused = true;
         body.clear();
+        endOfBody().run();
         if (exchanges.isEmpty()) {
             channel.writeAndFlush(refusal).addListener(written -> channel.shutdownOutput());
             closeAfter(LINGER_MICROS);

@@ -1,5 +1,6 @@
 package braid.http;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import braid.json.ChangeWriter;
@@ -17,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  *     is given the cursor that leads past the hand-off instead.
  */
 record ReadPosition(
-        Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+        Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor, boolean endsSnapshot) {
+    ReadPosition(Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+        this(cursor, handOff, waitingFor, false);
+    }
+
     @JsonInclude(NON_NULL)
     record View(
             String cursor,
             String completeThrough,
             boolean finished,
-            @Nullable HandOffView handOff) {}
+            @Nullable HandOffView handOff,
+            @JsonInclude(NON_DEFAULT) boolean snapshot,
+            @JsonInclude(NON_DEFAULT) boolean snapshotComplete) {}
 
     @JsonInclude(NON_NULL)
     record HandOffView(
@@ -40,7 +47,13 @@ record ReadPosition(
 
     View view(boolean finished, Dates dates) {
         String time = ChangeWriter.time(dates.timeOf(cursor.position().completeStamp()));
-        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
+        return new View(
+                cursor.toString(),
+                time,
+                finished,
+                handOff == null ? null : viewOf(handOff),
+                cursor.isInSnapshot(),
+                endsSnapshot);
     }
 
     private HandOffView viewOf(HandOff at) {

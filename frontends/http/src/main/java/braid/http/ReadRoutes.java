@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadRoutes {
     private static final Duration DEFAULT_SESSION = Duration.ofSeconds(30);
 
+    private static final long OMISSIONS_MICROS = 1_000_000;
+
     private final Site site;
 
     ReadRoutes(Site site) {
@@ -46,6 +48,7 @@ final class ReadRoutes {
     void addTo(Routes routes) {
         routes.add(GET, "/v1/feeds/{feed}/changes", this::read, Query.parameters());
         routes.add(GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
+        routes.add(POST, "/v1/feeds/{feed}/next", this::next, "group", "worker", "until_now", "limit", "wait");
         routes.add(GET, "/v1/groups", ReadRoutes::list);
         routes.add(GET, "/v1/groups/{group}", ReadRoutes::show);
         routes.add(POST, "/v1/groups/{group}/checkpoints", this::commit);
@@ -74,9 +77,32 @@ final class ReadRoutes {
             readForGroup(exchange, query, query.group().get());
         } else {
             exchange.when(
-                    exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)),
+                    exchange.client()
+                            .openReader(query.readOptions(Starts.parse(query.from()), site))
+                            .thenCompose(reader -> query.from().equals("earliest")
+                                    ? noteOmissions(exchange, reader)
+                                    : CompletableFuture.completedFuture(reader)),
                     reader -> new ResponsePump(site, exchange, query, reader, null).start());
         }
+    }
+
+    private CompletableFuture<Reader> noteOmissions(Exchange exchange, Reader reader) {
+        CompletableFuture<String> older =
+                exchange.client().omittedBy(reader).thenApply(omitted -> omitted.any() ? "removed" : "none");
+        return Futures.within(site.loop, OMISSIONS_MICROS, older, "unknown").thenApply(word -> {
+            exchange.headers().set("Braid-Older-Changes", word);
+            return reader;
+        });
+    }
+
+    private void next(Exchange exchange) {
+        Body commit = new Body(exchange, "worker", "streams");
+        Query query = Query.of(exchange);
+        WorkerId worker = WorkerId.parse(commit.text("worker"));
+        if (!query.worker().equals(Optional.of(worker))) {
+            throw Exchange.invalid("Give the group and the worker whose commit this is, as ?group=NAME&worker=ID.");
+        }
+        new WorkerRequest(site, exchange, query.group().orElseThrow(), worker).commitAndRead(commit, query);
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -127,7 +153,7 @@ final class ReadRoutes {
         Body body = new Body(exchange, "feed", "name", "from", "session", "min_epoch");
         String feed = body.text("feed");
         Start start = Starts.withoutCursor(body.optionalText("from").orElse("earliest"))
-                .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
+                .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest, snapshot or a time."));
         Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
         Optional<String> name = body.optionalText("name");
         long minEpoch =
@@ -144,9 +170,16 @@ final class ReadRoutes {
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))
                                     .thenCompose(tried -> groups.forWorkers().checkpoints(exchange.name(), feed, start))
-                                    .thenCompose(made -> join.get())
+                                    .thenCompose(made -> join.get().exceptionallyCompose(ReadRoutes::retryIfGone))
                             : CompletableFuture.failedFuture(failure));
         }));
+    }
+
+    /** A drop or a forced recovery may take a group between its making and the join. The same request then makes it anew. */
+    private static <T> CompletableFuture<T> retryIfGone(Throwable failure) {
+        return Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                ? Futures.refused(ErrorCode.UNAVAILABLE, "The group was dropped or lost during the join. Try again.")
+                : CompletableFuture.failedFuture(failure);
     }
 
     /**

@@ -124,7 +124,7 @@ final class ResponsePump {
         this.held =
                 site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
         for (ReadPosition place : open.places()) {
-            places.put(place.cursor().stream(), place);
+            places.put(place.cursor().stream(), place.endsSnapshot() ? ReadPosition.at(place.cursor()) : place);
             starts.put(place.cursor().stream(), place.cursor());
         }
         exchange.onEnd(held::close);
@@ -271,6 +271,10 @@ final class ResponsePump {
             onHandOff(from.cursor(), handOff);
             return false;
         }
+        if (from.endsSnapshot()) {
+            onSnapshotComplete(from);
+            return false;
+        }
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
@@ -286,6 +290,18 @@ final class ResponsePump {
                             .orElseThrow()));
         }
         return true;
+    }
+
+    /** A page ends at a snapshot's mark, so that it has either rows or changes of a stream, and can show the mark. */
+    private void onSnapshotComplete(Batch mark) throws IOException {
+        ReadPosition place = new ReadPosition(mark.cursor(), null, null, true);
+        if (query.isPage()) {
+            places.put(mark.stream(), place);
+            end(reader.isFinished() && !isAtHandOff());
+        } else {
+            places.put(mark.stream(), ReadPosition.at(mark.cursor()));
+            answer.progress(place);
+        }
     }
 
     /**

@@ -28,6 +28,10 @@ final class Site {
     long bodyBytes;
 
     final Backlogs backlogs;
+
+    /** Those of them whose hindmost streams are slow to open. */
+    final Backlogs slowBacklogs;
+
     final KeptReaders keptReaders;
 
     Site(FrontendContext context) {
@@ -35,6 +39,7 @@ final class Site {
         this.loop = context.loop();
         this.budget = context.budget();
         this.backlogs = new Backlogs(loop);
+        this.slowBacklogs = new Backlogs(loop);
         this.keptReaders = new KeptReaders(loop, context::newShare);
         this.origins = new OriginGuard(context);
         this.excerpts = new JsonPageCache(context);

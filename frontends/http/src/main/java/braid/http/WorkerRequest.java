@@ -1,5 +1,7 @@
 package braid.http;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -25,6 +27,7 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -64,8 +67,14 @@ final class WorkerRequest {
     /** After the choice of a page's streams has waited in vain, pages have all streams for this long. */
     private static final long NO_CHOICE_MICROS = 10_000_000;
 
+    private static final long QUICK_CHOICE_MICROS = 150_000;
+
     /** What a page has after its changes. */
-    private record PageEnding(Commit commit, boolean finished) {}
+    private record PageEnding(
+            Commit commit,
+            boolean finished,
+            @JsonInclude(NON_NULL) @Nullable Boolean committed,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> snapshotsComplete) {}
 
     private record Commit(String worker, List<Progress> streams) {}
 
@@ -80,6 +89,9 @@ final class WorkerRequest {
 
     /** Until then the group cannot have given the worker's streams away for its silence. */
     private long leaseEnd = Long.MIN_VALUE;
+
+    /** Whether the commit that came with the read has counted, if one did. */
+    private @Nullable Boolean committed;
 
     WorkerRequest(Site site, Exchange exchange, String group, WorkerId id) {
         this.site = site;
@@ -116,14 +128,7 @@ final class WorkerRequest {
     }
 
     CompletableFuture<?> commit(Body body) {
-        List<Report> reports = body.objects("streams", "stream", "epoch", "cursor").stream()
-                .map(each -> report(
-                        each.number("stream"),
-                        parseEpoch(each.text("epoch")),
-                        Tenure.HELD,
-                        Cursor.parse(each.text("cursor"))))
-                .toList();
-        return sync(Purpose.COMMIT, reports).thenApply(synced -> {
+        return sync(Purpose.COMMIT, reportsIn(body)).thenApply(synced -> {
             if (!synced.committed()) {
                 throw new BraidException(
                         ErrorCode.FENCED, "The worker has lost a stream of this page, whose checkpoint did not move.");
@@ -136,19 +141,42 @@ final class WorkerRequest {
         read(query, List.of());
     }
 
-    private void read(Query query, List<Report> released) {
-        exchange.when(sync(Purpose.READ, released), synced -> {
-            List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
-            if (exchange.hasEnded()) {
-                return; // The client may be at work on the answer to a later request.
-            } else if (!revoked.isEmpty() && !exchange.isHead()) {
-                read(query, revoked);
-            } else if (synced.grants().isEmpty()) {
-                awaitStreams(query, synced);
-            } else {
-                open(query, synced);
-            }
+    /**
+     * Commits a page and reads the next, with one write of the group. A commit that does not count is no refusal here: this may be
+     * the repeat of a request that has saved it, and has then let one of its streams go.
+     */
+    void commitAndRead(Body commit, Query query) {
+        exchange.when(sync(Purpose.READ, reportsIn(commit)), synced -> {
+            committed = synced.committed();
+            onSynced(query, synced);
         });
+    }
+
+    private static List<Report> reportsIn(Body body) {
+        return body.objects("streams", "stream", "epoch", "cursor").stream()
+                .map(each -> report(
+                        each.number("stream"),
+                        parseEpoch(each.text("epoch")),
+                        Tenure.HELD,
+                        Cursor.parse(each.text("cursor"))))
+                .toList();
+    }
+
+    private void read(Query query, List<Report> released) {
+        exchange.when(sync(Purpose.READ, released), synced -> onSynced(query, synced));
+    }
+
+    private void onSynced(Query query, Synced synced) {
+        List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
+        if (exchange.hasEnded()) {
+            return; // The client may be at work on the answer to a later request.
+        } else if (!revoked.isEmpty() && !exchange.isHead()) {
+            read(query, revoked);
+        } else if (synced.grants().isEmpty()) {
+            awaitStreams(query, synced);
+        } else {
+            open(query, synced);
+        }
     }
 
     private void open(Query query, Synced synced) {
@@ -163,14 +191,7 @@ final class WorkerRequest {
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
         Holding holding = new Holding(query, synced);
         LaggingStreamPicker choice = new LaggingStreamPicker(site, exchange, query, holding, checkpoints);
-        var opened = choice.choose(site.backlogs.take(id.member())).thenCompose(streams -> {
-            if (choice.isOutOfTime()) {
-                site.backlogs.noteAfter(NO_CHOICE_MICROS, id.member());
-            } else if (streams.size() < checkpoints.size()) {
-                site.backlogs.note(id.member());
-            }
-            return readerAt(streams, query, synced);
-        });
+        var opened = choose(choice, query, checkpoints).thenCompose(streams -> readerAt(streams, query, synced));
         CompletableFuture<Boolean> news = new CompletableFuture<>();
         listen(synced, () -> news.complete(true));
         exchange.when(opened, reader -> {
@@ -178,6 +199,28 @@ final class WorkerRequest {
             readout.start();
             exchange.when(news, heard -> readout.end(false));
         });
+    }
+
+    /**
+     * A page that does not get its choice quickly has all streams. The choice goes on without it, and if it then succeeds, its
+     * streams were only slow to open and later pages wait for them.
+     */
+    private CompletableFuture<List<Cursor>> choose(LaggingStreamPicker choice, Query query, List<Cursor> checkpoints) {
+        long lateAt = site.loop.nowMicros() + QUICK_CHOICE_MICROS;
+        var chosen = choice.choose(site.backlogs.take(id.member())).thenApply(streams -> {
+            if (choice.isOutOfTime()) {
+                site.backlogs.noteAfter(NO_CHOICE_MICROS, id.member());
+            } else if (streams.size() < checkpoints.size()) {
+                site.backlogs.note(id.member());
+                if (site.loop.nowMicros() >= lateAt) {
+                    site.slowBacklogs.note(id.member());
+                }
+            }
+            return streams;
+        });
+        return chosen.isDone() || query.untilNow() || site.slowBacklogs.take(id.member())
+                ? chosen
+                : Futures.within(site.loop, QUICK_CHOICE_MICROS, chosen, checkpoints);
     }
 
     private CompletableFuture<OpenReader> readerAt(List<Cursor> streams, Query query, Synced synced) {
@@ -368,7 +411,12 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished));
+            List<Integer> atMarks = places.stream()
+                    .filter(ReadPosition::endsSnapshot)
+                    .map(place -> place.cursor().stream())
+                    .toList();
+            ((Answer.Page) answer)
+                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, committed, atMarks));
         }
     }
 }

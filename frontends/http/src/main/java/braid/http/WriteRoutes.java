@@ -1,6 +1,7 @@
 package braid.http;
 
 import braid.client.Saved;
+import braid.host.real.AdmissionQueue;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
@@ -43,9 +44,11 @@ final class WriteRoutes {
 
     private final Site site;
     private final WriterHistories histories;
+    private final EarlierRequests earlier;
 
     WriteRoutes(Site site) {
         this.site = site;
+        this.earlier = new EarlierRequests(site.context);
         this.histories = new WriterHistories(site.loop);
     }
 
@@ -64,18 +67,15 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "Idempotency-Key would have no effect. For safe retries, give a writer and a number.");
         }
-        String account = exchange.name() + " " + MemoryBudget.tokenOf(exchange.channel());
         Bytes body = exchange.body();
-        long reserved = 2L * body.length() + mostChangesIn(body) * CHANGE_OVERHEAD_BYTES;
-        if (!site.budget.tryAddWork(account, body.length(), reserved)) {
-            throw new BraidException(
-                    ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", 1000);
-        }
-        try {
-            save(exchange, account, writer, number);
-        } finally {
-            site.budget.addWork(account, -reserved);
-        }
+        saveInTurn(exchange, 2L * body.length() + mostChangesIn(body) * CHANGE_OVERHEAD_BYTES, writer, number);
+    }
+
+    private void saveInTurn(Exchange exchange, long bytes, Optional<WriterId> writer, Optional<Integer> number)
+            throws IOException {
+        AdmissionQueue.Reservation memory =
+                site.budget.writes().reserve(MemoryBudget.accountOf(exchange.name(), exchange.channel()), bytes);
+        exchange.withMemory(memory, () -> save(exchange, memory, writer, number));
     }
 
     private static long mostChangesIn(Bytes body) {
@@ -88,7 +88,8 @@ final class WriteRoutes {
     }
 
     /** Counts the changes as they turn out to be, until they are saved or refused and the answer is made. */
-    private void save(Exchange exchange, String account, Optional<WriterId> writer, Optional<Integer> number)
+    private void save(
+            Exchange exchange, AdmissionQueue.Reservation memory, Optional<WriterId> writer, Optional<Integer> number)
             throws IOException {
         boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
         List<ChangeInput> changes =
@@ -97,18 +98,20 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
-        WriteScope errand = startErrand(exchange, writer.isPresent());
-        CompletableFuture<List<Saved>> saved = writer.isPresent()
-                ? writeOnce(exchange, errand, writer.get(), number.orElseThrow() + 1, changes)
-                : writePlainly(exchange, errand, changes);
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
                 .sum();
-        site.budget.addWork(account, bytes);
-        exchange.onEnd(() -> {
-            var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
-        });
+        if (!memory.tryResize(bytes)) {
+            memory.close();
+            saveInTurn(exchange, bytes, writer, number);
+            return;
+        }
+        WriteScope errand = startErrand(exchange, writer.isPresent());
+        CompletableFuture<List<Saved>> saved = writer.isPresent()
+                ? writeOnce(exchange, errand, writer.get(), number.orElseThrow() + 1, changes)
+                : writePlainly(exchange, errand, changes);
+
         exchange.reply(
                 HttpResponseStatus.OK,
                 saved.thenApply(all -> new Written(
@@ -143,8 +146,13 @@ final class WriteRoutes {
                         found -> {
                             requireTable(found.feed());
                             known.put(exchange.name(), found.feed().identity());
-                            return new BodyWrite(site.context, found.feed(), changes)
-                                    .save((part, index) -> sessions.save(errand, part));
+                            return new BodyWrite(
+                                            site.context,
+                                            found.feed(),
+                                            changes,
+                                            (shard, map) -> CompletableFuture.completedFuture(false),
+                                            (part, index) -> sessions.save(errand, part))
+                                    .save();
                         },
                         site.loop);
     }
@@ -159,20 +167,24 @@ final class WriteRoutes {
                             if (described.feed().identity() != writer.table()) {
                                 throw Exchange.invalid("The writer was made for another table. Make one for each.");
                             }
-                            BodyWrite write = new BodyWrite(site.context, described.feed(), changes);
-                            return histories
-                                    .recoveriesKnownTo(writer, described, exchange.client())
-                                    .thenComposeAsync(
-                                            recoveries -> write.save((part, index) -> {
-                                                var numbers = new Numbers(
-                                                        writer.session(),
-                                                        writer.since(),
-                                                        first + index,
-                                                        first - 1,
-                                                        recoveries);
-                                                return sender.save(errand, part, numbers, PATIENCE_MICROS);
-                                            }),
-                                            site.loop);
+                            CompletableFuture<Integer> known =
+                                    histories.recoveriesKnownTo(writer, described, exchange.client());
+                            BodyWrite write = new BodyWrite(
+                                    site.context,
+                                    described.feed(),
+                                    changes,
+                                    (shard, map) -> earlier.mayInclude(writer, first, shard, map),
+                                    (part, index) -> sender.save(
+                                            errand,
+                                            part,
+                                            new Numbers(
+                                                    writer.session(),
+                                                    writer.since(),
+                                                    first + index,
+                                                    first - 1,
+                                                    known.join()),
+                                            PATIENCE_MICROS));
+                            return known.thenComposeAsync(recoveries -> write.save(), site.loop);
                         },
                         site.loop);
     }

@@ -3,6 +3,7 @@ package braid.json;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.ShardMap;
 import braid.model.StreamShares;
 import braid.model.StreamShares.Share;
 import braid.model.Table;
@@ -22,7 +23,8 @@ public record FeedView(String name, List<String> tables, List<String> prefixes, 
             return new Detail(
                     FeedView.of(feed),
                     IntStream.range(0, feed.streams())
-                            .mapToObj(stream -> StreamView.of(feed, stream, shares.of(stream, feed.layout())))
+                            .mapToObj(stream -> StreamView.of(
+                                    feed, stream, shares.of(stream, feed.layout(), ShardMap.founding(feed.shards()))))
                             .toList());
         }
     }

@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.MonitorProtocol.FeedRates;
 import braid.protocol.MonitorProtocol.GroupLag;
@@ -20,7 +21,8 @@ public record OverviewView(
         List<TableMap> tables,
         List<FeedRates> feeds,
         @Nullable List<Group> groups,
-        List<FindingView> findings) {
+        List<FindingView> findings,
+        List<MoveStatus> moves) {
 
     public record Node(
             int id,
@@ -32,7 +34,8 @@ public record OverviewView(
             int replicas,
             int leads,
             @Nullable Long rate,
-            @Nullable Long freeBytes) {
+            @Nullable Long freeBytes,
+            @Nullable Integer cpuPercent) {
 
         static Node of(NodeStatus node, @Nullable NodeLoad load) {
             return new Node(
@@ -45,7 +48,8 @@ public record OverviewView(
                     node.replicas(),
                     node.leads(),
                     load == null ? null : load.rate(),
-                    load == null || load.freeBytes() < 0 ? null : load.freeBytes());
+                    load == null || load.freeBytes() < 0 ? null : load.freeBytes(),
+                    load == null ? null : load.cpuPercent());
         }
     }
 
@@ -88,6 +92,7 @@ public record OverviewView(
                 overview.tables(),
                 overview.feeds(),
                 groups == null ? null : groups.stream().map(Group::of).toList(),
-                overview.findings().stream().map(FindingView::of).toList());
+                overview.findings().stream().map(FindingView::of).toList(),
+                overview.status().moves());
     }
 }

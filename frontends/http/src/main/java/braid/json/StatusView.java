@@ -2,6 +2,7 @@ package braid.json;
 
 import braid.model.ClusterSettings;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -17,7 +18,9 @@ public record StatusView(
         List<NodeView> nodes,
         List<ShardStatus> shards,
         List<String> problems,
-        @Nullable ClusterSettings settings) {
+        @Nullable ClusterSettings settings,
+        List<MoveStatus> moves,
+        int version) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -40,6 +43,8 @@ public record StatusView(
                         .toList(),
                 status.shards(),
                 status.problems(),
-                status.settings());
+                status.settings(),
+                status.moves(),
+                status.version());
     }
 }

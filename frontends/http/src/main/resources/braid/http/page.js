@@ -91,7 +91,9 @@ function showMaps({tables, cell_partitions: span}) {
     maps = tables.map((table) => makeMap(table, span, pitch, width));
   }
   tables.forEach((table, i) => {
-    maps[i].caption.textContent = `${number(table.busy_partitions)} of ${number(table.partitions)} busy`;
+    maps[i].caption.textContent = `${number(table.busy_partitions)} of ${number(table.partitions)} busy`
+      + (table.retention === "default" ? "" : `, kept for ${table.retention}`)
+      + (table.retention_size === "none" ? "" : `, at most ${table.retention_size} a node`);
     maps[i].map.show(table.cells, table.rates);
   });
 }
@@ -151,17 +153,28 @@ function showNodes({nodes}) {
       node.address,
       node.zone && `zone ${node.zone}`,
       `leads ${node.leads} of ${node.replicas}`,
+      node.cpu_percent !== null && `CPU ${node.cpu_percent}%`,
       node.free_bytes !== null && `${(node.free_bytes / 2 ** 30).toFixed(1)} GiB free`,
     ].filter(Boolean).join(" · ");
     return element("li", {className: tone, title: details}, element("b", {}, node.id), element("span", {}, state), small(details));
   }));
 }
 
+function showMoves({moves}) {
+  const shards = (ids) => ids.length <= 6 ? ids.join(", ") : `${ids.slice(0, 5).join(", ")} and ${ids.length - 5} more`;
+  const rowOf = (tag, cells) => element("tr", {}, ...cells.map((text) => element(tag, {}, text)));
+  const when = (ms) => ms === 0 ? "under way" : new Date(ms).toLocaleString();
+  byId("moves").parentElement.hidden = moves.length === 0;
+  byId("moves").replaceChildren(
+    rowOf("th", ["When", "From shards", "To shards", "Why"]),
+    ...moves.map((move) => rowOf("td", [when(move.done_at_ms), shards(move.from), shards(move.to), move.reason])));
+}
+
 function show(overview) {
   main.hidden = false;
   main.className = "";
   byId("cluster").textContent = `cluster ${overview.cluster} · ${count(overview.shards, "shard")}`;
-  for (const part of [showFindings, showTotals, showMaps, showFeeds, showGroups, showNodes]) part(overview);
+  for (const part of [showFindings, showTotals, showMaps, showFeeds, showGroups, showNodes, showMoves]) part(overview);
 }
 
 /** Resolves once a token has been typed. It is kept for this tab alone. */

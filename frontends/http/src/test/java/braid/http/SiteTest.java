@@ -55,7 +55,7 @@ final class SiteTest extends FrontendFixture {
         for (Map.Entry<String, JsonNode> described : api.get("paths").properties()) {
             String path = described.getKey().replaceAll("\\{\\w+}", table);
             String allowed =
-                    curl.send("PATCH", path, "").headers().firstValue("Allow").orElseThrow();
+                    curl.send("PUT", path, "").headers().firstValue("Allow").orElseThrow();
             assertThat(described.getValue().fieldNames())
                     .toIterable()
                     .as(path)

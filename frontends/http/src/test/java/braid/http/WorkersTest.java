@@ -77,6 +77,25 @@ final class WorkersTest extends FrontendFixture {
     }
 
     @Test
+    void aCommitRidesOnTheNextReadAndItsRepeatFencesNobody() {
+        curl.post(changes, lines(0, 100)).ok();
+        String first = join("");
+        String commit = page(curl, first).get("commit").toString();
+        String second = join("");
+        String next = read(first).replace("/changes?", "/next?").replace("/tables/", "/feeds/") + "&until_now=true";
+
+        JsonNode after = curl.post(next, commit).ok();
+        JsonNode repeated = curl.post(next, commit).ok();
+
+        assertThat(after.get("committed").asBoolean()).isTrue();
+        assertThat(repeated.get("committed").asBoolean()).isFalse();
+        assertThat(streams(repeated)).isNotEmpty().isEqualTo(streams(after));
+        assertThat(values(after)).isEmpty();
+        assertThat(values(page(curl, second))).isEmpty();
+        curl.post(next.replace(first, second), commit).isRefusal(400, INVALID_ARGUMENT, "whose commit this is");
+    }
+
+    @Test
     void aSilentWorkerIsFencedWhileOneThatWaitsForAPageStays() {
         curl.post(changes, lines(0, 100)).ok();
         String silent = join(", \"session\": \"2s\"");

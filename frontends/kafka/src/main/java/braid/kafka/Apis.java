@@ -13,27 +13,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -58,6 +74,8 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -67,7 +85,7 @@ import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.Schema;
 
 /**
- * The requests that the frontend answers. The versions stop short of topic ids. They reach low because older clients
+ * The requests that the frontend answers. The versions reach low because older clients
  * detect features by that: librdkafka compresses only if Produce 0 is listed, though it never sends one.
  *
  * <p>The frontend never touches Kafka's {@code ApiKeys}, which would load some 500 classes for all of Kafka's requests.
@@ -106,37 +124,61 @@ final class Apis {
             add(SaslHandshakeRequestData::new, SaslHandshakeResponseData::new, 0, 1, Login::handshake);
             add(SaslAuthenticateRequestData::new, SaslAuthenticateResponseData::new, 0, 2, Login::authenticate);
         }
-        add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 3, this::greet);
-        add(MetadataRequestData::new, MetadataResponseData::new, 0, 9, Topics::metadata);
-        add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 6, Seeks::listOffsets);
-        add(FetchRequestData::new, FetchResponseData::new, 4, 12, Fetch::start);
-        add(ProduceRequestData::new, ProduceResponseData::new, 0, 9, Produce::start);
-        add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 4, Produce::newProducer);
+        add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 5, this::greet);
+        add(MetadataRequestData::new, MetadataResponseData::new, 0, 13, Topics::metadata);
+        add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 11, Seeks::listOffsets);
+        add(FetchRequestData::new, FetchResponseData::new, 4, 18, TopicIds::fetch);
+        add(ProduceRequestData::new, ProduceResponseData::new, 0, 13, TopicIds::produce);
+        add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 5, Produce::newProducer);
         add(
                 FindCoordinatorRequestData::new,
                 FindCoordinatorResponseData::new,
                 0,
-                3,
+                6,
                 MembershipRequests::findCoordinator);
-        add(JoinGroupRequestData::new, JoinGroupResponseData::new, 0, 7, MembershipRequests::join);
+        add(JoinGroupRequestData::new, JoinGroupResponseData::new, 0, 9, MembershipRequests::join);
         add(SyncGroupRequestData::new, SyncGroupResponseData::new, 0, 5, MembershipRequests::sync);
         add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, MembershipRequests::heartbeat);
-        add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, MembershipRequests::leave);
-        add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, 2, 8, Commits::commit);
-        add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, Commits::fetch);
+        add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 5, MembershipRequests::leave);
+        add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, 2, 10, TopicIds::commit);
+        add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 10, OffsetFetches::start);
         add(OffsetDeleteRequestData::new, OffsetDeleteResponseData::new, 0, 0, Commits::delete);
-        add(ListGroupsRequestData::new, ListGroupsResponseData::new, 0, 4, GroupAdmin::list);
-        add(DescribeGroupsRequestData::new, DescribeGroupsResponseData::new, 0, 5, GroupAdmin::describe);
-        add(DeleteGroupsRequestData::new, DeleteGroupsResponseData::new, 0, 2, GroupAdmin::delete);
-        add(CreateTopicsRequestData::new, CreateTopicsResponseData::new, 2, 5, TopicAdmin::create);
+        add(ListGroupsRequestData::new, ListGroupsResponseData::new, 0, 5, GroupAdmin::list);
+        add(DescribeGroupsRequestData::new, DescribeGroupsResponseData::new, 0, 6, GroupAdmin::describe);
+        add(DeleteGroupsRequestData::new, DeleteGroupsResponseData::new, 0, 3, GroupAdmin::delete);
+        add(CreateTopicsRequestData::new, CreateTopicsResponseData::new, 2, 7, TopicAdmin::create);
+        add(DeleteTopicsRequestData::new, DeleteTopicsResponseData::new, 1, 6, TopicChanges::delete);
+        add(CreatePartitionsRequestData::new, CreatePartitionsResponseData::new, 0, 3, TopicChanges::grow);
+        add(DeleteRecordsRequestData::new, DeleteRecordsResponseData::new, 0, 2, RecordDeletion::start);
         add(DescribeConfigsRequestData::new, DescribeConfigsResponseData::new, 1, 4, TopicAdmin::describeConfigs);
+        add(AlterConfigsRequestData::new, AlterConfigsResponseData::new, 0, 2, TopicAlterations::replaceAll);
+        add(
+                IncrementalAlterConfigsRequestData::new,
+                IncrementalAlterConfigsResponseData::new,
+                0,
+                1,
+                TopicAlterations::alterSome);
         add(DescribeAclsRequestData::new, DescribeAclsResponseData::new, 1, 3, TopicAdmin::describeAcls);
         add(
                 ConsumerGroupHeartbeatRequestData::new,
                 ConsumerGroupHeartbeatResponseData::new,
                 0,
                 1,
-                Apis::refuseNewGroupProtocol);
+                ConsumerHeartbeat::start);
+        add(
+                ConsumerGroupDescribeRequestData::new,
+                ConsumerGroupDescribeResponseData::new,
+                0,
+                1,
+                ConsumerGroupDescriptions::describe);
+        add(
+                ShareGroupHeartbeatRequestData::new,
+                ShareGroupHeartbeatResponseData::new,
+                1,
+                1,
+                MissingFeatures::refuseShareGroup);
+        add(DescribeClusterRequestData::new, DescribeClusterResponseData::new, 0, 2, ClusterInfo::describe);
+        add(DescribeLogDirsRequestData::new, DescribeLogDirsResponseData::new, 1, 5, LogDirs::describe);
     }
 
     /** Reads a request's header, or throws if the connection cannot go on. */
@@ -197,20 +239,8 @@ final class Apis {
 
     private CompletableFuture<ApiVersionsResponseData> greet(Call<ApiVersionsRequestData> call) {
         call.connection().software = call.request().clientSoftwareName();
-        return completedFuture(versions());
-    }
-
-    /**
-     * Answers as a Kafka broker does that has the new protocol turned off. Were the request not listed, librdkafka would
-     * wait for ever without a word.
-     */
-    private static CompletableFuture<ConsumerGroupHeartbeatResponseData> refuseNewGroupProtocol(
-            Call<ConsumerGroupHeartbeatRequestData> call) {
-        String why = "Braid does not support group.protocol=consumer. Set group.protocol=classic.";
-        call.complain("cannot join its group: " + why);
-        return completedFuture(new ConsumerGroupHeartbeatResponseData()
-                .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
-                .setErrorMessage(why));
+        return completedFuture(
+                versions().setErrorCode(ClusterInfo.checkAddressee(call).code()));
     }
 
     private ApiVersionsResponseData versions() {

@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
 import braid.model.PageReader;
+import braid.protocol.Numbering;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,10 +21,13 @@ final class BatchCache {
     /** How long a batch stays that no known consumer is coming to. */
     private static final long KEEP_MICROS = 1_000_000;
 
+    /** How long any records of a compacted topic stay. A new consumer must not get a value whose tombstone has gone meanwhile. */
+    private static final long FRESH_MICROS = 2_000_000;
+
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
-    private record Key(int feed, int stream, int recoveries) {}
+    private record Key(int feed, int stream, int recoveries, List<Numbering.Gap> gaps) {}
 
     /** A batch, and about how many bytes the nearest consumer behind it must read first. */
     record Ranked(Partition partition, Chunk chunk, double distance) {}
@@ -55,9 +59,14 @@ final class BatchCache {
     }
 
     Partition partition(Claim claim) {
-        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries());
+        Key key = new Key(
+                claim.feed().id(),
+                claim.stream(),
+                claim.numbering().recoveries(),
+                claim.numbering().gaps());
         Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
         partition.onEnd(claim.end());
+        partition.onDeleted(claim.deleted());
         return partition;
     }
 
@@ -130,7 +139,10 @@ final class BatchCache {
         partitions.values().forEach(partition -> partition.rank(ranking));
         ranking.sort(Comparator.comparingDouble(Ranked::distance).reversed());
         for (Ranked each : ranking) {
-            if (bytes > target || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
+            boolean isStale = each.chunk.size() > 0
+                    && each.chunk.encodedAtMicros() < loop.nowMicros() - FRESH_MICROS
+                    && each.partition.isCompacted();
+            if (bytes > target || isStale || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
                 each.partition.drop(each.chunk);
             }
         }

@@ -22,7 +22,7 @@ final class Broker {
     final Loop loop;
     final long startedAt;
     final Apis apis;
-    final Decoder decoder = new Decoder();
+    final Decoder decoder;
     final KeyOrder keyOrder = new KeyOrder();
     final RefusalLog complaints;
     final CoordinatorLocator directory;
@@ -50,6 +50,7 @@ final class Broker {
         this.own = new Caller(context, context.ownToken(), "");
         this.callers = new Callers<>(context, (token, owner) -> new Caller(context, token, owner));
         this.lookups = new Lookups(budget);
+        this.decoder = new Decoder(budget.limit() / 8);
         this.inflow = new ReadThrottle(budget);
         this.startedAt = loop.nowMicros();
         this.complaints = new RefusalLog(loop);
@@ -120,7 +121,10 @@ final class Broker {
     }
 
     /** A node that is cut off must not look idle. A closed connection makes a client ask another node. */
-    private void sendAwayIfInTrouble(KafkaConnection connection) {
-        context.trouble().ifPresent(why -> connection.drop(why.getMessage()));
+    void sendAwayIfInTrouble(KafkaConnection connection) {
+        // To librdkafka a broken TLS handshake is final, and it gives up the requests that it has queued.
+        if (connection.hasSpoken || !context.isSecured()) {
+            context.trouble().ifPresent(why -> connection.drop(why.getMessage()));
+        }
     }
 }

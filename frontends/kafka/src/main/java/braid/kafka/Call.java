@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** One request, and where it came from. */
@@ -32,6 +33,11 @@ record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q request) 
                     "A request may name %d partitions, topics or groups, not %d. Divide them among more clients."
                             .formatted(MAX_PARTITIONS, named));
         }
+    }
+
+    /** Returns this call as if it had another request. */
+    <R> Call<R> with(R other) {
+        return new Call<>(broker, connection, head, other);
     }
 
     Caller caller() {
@@ -70,13 +76,42 @@ record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q request) 
         return connection.software.equals("apache-kafka-java");
     }
 
+    /** Returns whether Kafka Streams is restoring a store. That consumer never resets by itself: Streams empties the store, and begins anew. */
+    boolean isRestoringAStore() {
+        return isFromJava() && head.clientId().endsWith("-restore-consumer");
+    }
+
     /** Confluent's clients for other languages are built on it, and give their own names. */
     boolean isFromLibrdkafka() {
         return connection.software.equals("librdkafka") || connection.software.startsWith("confluent-kafka-");
     }
 
+    /** Goes by the name of the client's software, or by its default {@code client.id}. */
+    boolean isFromAny(String... clients) {
+        return Stream.of(clients)
+                .anyMatch(name ->
+                        connection.software.equals(name) || head.clientId().startsWith(name));
+    }
+
     short version() {
         return head.version();
+    }
+
+    /** Returns the error for a fetch or a search. No code names the cause if records are gone, so the doctor does. */
+    Errors refuseReading(String what, BraidException why) {
+        if (KafkaErrors.isGone(why)) {
+            report(what + ": " + why.getMessage());
+        } else {
+            complain(what + ": " + why.getMessage());
+        }
+        return KafkaErrors.ofReading(why, this);
+    }
+
+    /** Does as {@link #complain}, and has {@code braid doctor} show the reason too. */
+    void report(String what) {
+        complain(what);
+        broker.context.onKafkaRefusal(
+                RefusalLog.asOneLine("%.100s at %s %s".formatted(head.clientId(), connection.host(), what)));
     }
 
     /** Logs the reason for a refusal that the client will see only as a number. */

@@ -14,6 +14,9 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.protocol.TopicAdminProtocol.FindTopicName;
+import braid.protocol.TopicAdminProtocol.ReadResetOnExpiry;
+import braid.protocol.TopicAdminProtocol.ResetOnExpiry;
 import braid.server.BatchSender;
 import braid.server.Callers;
 import braid.server.FrontendContext;
@@ -24,6 +27,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 
 /** One identity's way into the cluster. Whatever a connection asks for, it asks through its caller. */
 final class Caller implements Callers.Caller {
@@ -32,13 +36,13 @@ final class Caller implements Callers.Caller {
 
     private static final int READER_BYTES = 512 << 10;
 
-    /** A feed may be dropped, and another made with its name. A table lasts as long as the catalog's epoch. */
+    /** A feed may be dropped, and another made with its name. A table is trusted until this node hears of a drop, a growth or a loss. */
     private static final long FEED_MICROS = 1_000_000;
 
     /** Kafka's limit. A longer name is not passed on, since a request can have thousands. */
     static final int MAX_NAME_CHARS = 249;
 
-    private record Known(Feed feed, long at, long epoch) {}
+    private record Known(Feed feed, long at, long epoch, long drops) {}
 
     final BraidClient client;
     final Outbox outbox;
@@ -50,7 +54,7 @@ final class Caller implements Callers.Caller {
     /** Whether the cluster has let it read a group. Until then it must not use one that another token has brought into memory. */
     boolean mayUseGroups;
 
-    private final FrontendContext context;
+    final FrontendContext context;
     private final Loop loop;
     private final BatchSender sender;
     private final String nodeAddress;
@@ -80,28 +84,48 @@ final class Caller implements Callers.Caller {
         sender.close();
     }
 
-    /** Finds the feed behind a topic. */
+    /** Finds the feed behind a topic's name or {@linkplain TopicIds alias}. */
     CompletableFuture<Feed> topic(String name) {
         Known known = topics.get(name);
         long epoch = context.catalogEpoch();
+        long drops = context.catalogDrops();
         if (known != null
                 && known.epoch == epoch
+                && known.drops == drops
                 && (known.feed.isTable() || loop.nowMicros() - known.at < FEED_MICROS)) {
             return CompletableFuture.completedFuture(known.feed);
         }
         topics.remove(name);
-        return describe(new Describe(name)).thenApply(feed -> {
+        return describe(name, false).thenApply(feed -> {
             if (!Topics.isTopic(feed)) {
                 throw new BraidException(
                         ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
             }
-            topics.put(name, new Known(feed, loop.nowMicros(), epoch));
+            topics.put(name, new Known(feed, loop.nowMicros(), epoch, drops));
             return feed;
         });
     }
 
+    /** Returns whether the last look for a topic has found it. */
+    boolean knows(String name) {
+        return topics.containsKey(name);
+    }
+
+    /** Returns a topic's name in place of its alias, if that is known. */
+    String nameOf(String nameOrAlias) {
+        Known known = topics.get(nameOrAlias);
+        return known == null ? nameOrAlias : known.feed.name();
+    }
+
     void forgetTopic(String name) {
         topics.remove(name);
+    }
+
+    /** Has the node bring its copy of the catalog up to date, if it can, and then finds the feed behind a topic. */
+    CompletableFuture<Feed> freshTopic(String name) {
+        forgetTopic(name);
+        describing.remove(new Describe(name));
+        return topic(name);
     }
 
     /** Finds the feed behind a topic afresh, for answers that a client keeps. */
@@ -125,10 +149,15 @@ final class Caller implements Callers.Caller {
         if (writable.contains(name)) {
             return topic(name, partition);
         }
-        return describe(new Describe(name, true, 0)).thenCompose(granted -> {
+        return describe(name, true).thenCompose(granted -> {
             writable.add(name);
             return topic(name, partition);
         });
+    }
+
+    /** Returns whether a group, or with an empty name every consumer, may skip expired records. */
+    CompletableFuture<Boolean> resetsOnExpiry(Feed feed, String group) {
+        return client.call(new ReadResetOnExpiry(feed.id(), group)).thenApply(ResetOnExpiry::resets);
     }
 
     CompletableFuture<Offset> offset(Feed feed, int partition, Goal goal, long given) {
@@ -160,19 +189,28 @@ final class Caller implements Callers.Caller {
     }
 
     /** All the partitions of a request share one call. */
-    private CompletableFuture<Feed> describe(Describe request) {
+    private CompletableFuture<Feed> describe(String name, boolean toWrite) {
+        Describe request = new Describe(name, toWrite, 0);
         if (request.name().length() > MAX_NAME_CHARS) {
             return Futures.refused(ErrorCode.NOT_FOUND, "No topic has so long a name.");
         }
         CompletableFuture<Feed> answer = describing.get(request);
         if (answer == null) {
-            answer = client.call(request)
-                    .thenApply(Described::feed)
+            Uuid id = TopicIds.idIn(name);
+            answer = (id == null ? client.call(request).thenApply(Described::feed) : describe(id, toWrite))
                     .whenComplete((feed, why) -> describing.remove(request));
             if (!answer.isDone()) {
                 describing.put(request, answer);
             }
         }
         return answer;
+    }
+
+    private CompletableFuture<Feed> describe(Uuid id, boolean toWrite) {
+        return client.call(new FindTopicName((int) id.getLeastSignificantBits()))
+                .thenCompose(found -> describe(found.name(), toWrite))
+                .thenCompose(feed -> TopicIds.of(feed).equals(id)
+                        ? CompletableFuture.completedFuture(feed)
+                        : Futures.refused(ErrorCode.NOT_FOUND, "No topic has the id " + id + "."));
     }
 }

@@ -24,7 +24,7 @@ final class Chunks implements BaseRecords {
     /** Adds a chunk if it fits, or if it is the first and must be taken whatever its size. */
     boolean offer(Chunk chunk) {
         cutShort = bytes + chunk.size() > maxBytes && !(takesAnyFirst && bytes == 0);
-        if (!cutShort) {
+        if (!cutShort && chunk.size() > 0) {
             all.add(chunk);
             bytes += chunk.size();
         }

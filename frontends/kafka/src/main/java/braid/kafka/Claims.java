@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */
-    record Claim(Feed feed, int stream, Numbering numbering, long end) {
+    record Claim(Feed feed, int stream, Numbering numbering, long end, long deleted) {
         Claim(Feed feed, int stream, Offset end) {
-            this(feed, stream, Numbering.of(end), end.changes());
+            this(feed, stream, Numbering.of(end), end.changes(), end.deleted());
         }
     }
 
@@ -44,6 +44,17 @@ final class Claims {
     /** The identities of the feeds that the client's commits are of, which may have been dropped since. */
     private final Map<TopicPartition, Long> origins = new HashMap<>();
 
+    long bytes() {
+        return (long) fetched.size() * CLAIM_BYTES;
+    }
+
+    /** Returns the claim that an earlier fetch was granted, or null. */
+    @Nullable
+    Claim granted(TopicPartition name) {
+        CompletableFuture<Claim> claim = fetched.get(name);
+        return claim == null || claim.isCompletedExceptionally() ? null : claim.getNow(null);
+    }
+
     /** Returns a claim whose end is at or above an offset, or a refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
         CompletableFuture<Claim> claim = fetched.get(name);
@@ -56,7 +67,7 @@ final class Claims {
                         has(call, known, offset) ? completedFuture(known) : ask(call, known.feed, name, offset));
         call.broker().lookups.countUntil(claim, Lookups.CALL_BYTES);
         fetched.put(name, claim);
-        call.connection().onClaims((long) fetched.size() * CLAIM_BYTES);
+        call.connection().weighPartitions();
         return claim;
     }
 
@@ -126,7 +137,11 @@ final class Claims {
                         refused.add(name);
                     }
                 })
-                .thenApply(end -> new Claim(feed, name.partition(), end));
+                .thenApply(end -> {
+                    Claim claim = new Claim(feed, name.partition(), end);
+                    call.broker().cache.partition(claim).onClaimed(end);
+                    return claim;
+                });
     }
 
     private CompletableFuture<Long> requireExists(

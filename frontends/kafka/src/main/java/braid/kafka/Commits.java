@@ -181,7 +181,7 @@ final class Commits {
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
     private static Errors refuse(Call<?> call, TopicPartition name, BraidException why) {
         if (why.code() == ErrorCode.CURSOR_EXPIRED) {
-            return KafkaErrors.ofReading(why);
+            return KafkaErrors.ofReading(why, call);
         }
         if (why.code() != ErrorCode.CURSOR_FOREIGN) {
             return why.isRetryable() ? KafkaErrors.ofGroup(why) : KafkaErrors.ofTopic(why);
@@ -248,10 +248,13 @@ final class Commits {
                     if (call.connection().refusesCommits) {
                         // It joins again, and so reads again the record that its client drops with this error.
                         stored.group.leave(request.memberId(), request.groupInstanceId());
-                        return completedFuture(Errors.TOPIC_AUTHORIZATION_FAILED);
+                        return completedFuture(KafkaErrors.ofGoneRecords(call));
                     }
                     Errors error = stored.group.mayCommit(
-                            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+                            request.memberId(),
+                            request.groupInstanceId(),
+                            request.generationIdOrMemberEpoch(),
+                            offsets);
                     if (error != Errors.NONE || offsets.isEmpty()) {
                         return completedFuture(error);
                     }
@@ -347,6 +350,7 @@ final class Commits {
                         ticket,
                         !record.members().isEmpty(),
                         isGuarded)
+                .thenCompose(found -> ExpiredStarts.forgetIfAllowed(call, found))
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
@@ -373,7 +377,8 @@ final class Commits {
                         throw why;
                     }
                     return SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)
-                            ? start.setErrorCode(KafkaErrors.ofReading(why).code())
+                            ? start.setErrorCode(
+                                    KafkaErrors.ofReading(why, call).code())
                             : start;
                 });
     }

@@ -15,6 +15,8 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -30,20 +32,32 @@ import org.jspecify.annotations.Nullable;
  * It reads the records in place, because Kafka's reader allocates whatever sizes and counts they declare.
  */
 final class Decoder {
-    /** A record batch as {@code count} changes in {@link ChangeFormat}. */
-    record Decoded(RecordBatch batch, int count, Bytes changes) {}
+    /** A record batch as {@code count} changes in {@link ChangeFormat}, and the indexes of those without a key. */
+    record Decoded(RecordBatch batch, int count, Bytes changes, BitSet keyless) {}
 
-    /** The limits of a batch that passes no intake. Kafka's megabyte holds fewer records, unless it is compressed. */
-    private static final int MAX_BYTES = 8 << 20;
+    /** A batch that passes no intake may always hold so much. Kafka's megabyte holds fewer records, unless it is compressed. */
+    private static final int USUAL_BYTES = 8 << 20;
 
-    private static final int MAX_RECORDS = 150_000;
+    private static final int USUAL_RECORDS = 150_000;
+    /** With enough memory it may hold so many times that. Decoding more would hold up the loop for too long. */
+    private static final int MAX_SCALE = 8;
 
     private static final int NO_PARTITION = -1;
 
-    private final Decompressor decompressor = new Decompressor(MAX_BYTES);
+    private final Decompressor decompressor = new Decompressor(USUAL_BYTES);
     private final ChangeFormat change = new ChangeFormat();
     private final ByteWriter headers = new ByteWriter();
     private final ByteWriter nullHeaders = new ByteWriter();
+    private final int scale;
+
+    Decoder() {
+        this(0);
+    }
+
+    /** Takes the most that one unpacked batch should take. */
+    Decoder(long roomBytes) {
+        this.scale = (int) Math.max(1, Math.min(MAX_SCALE, roomBytes / USUAL_BYTES));
+    }
 
     /** Decodes what a producer sent for a partition of a table's topic. */
     Decoded decode(@Nullable BaseRecords records, Feed table, int partition) {
@@ -67,12 +81,19 @@ final class Decoder {
         }
         try {
             DefaultRecordBatch batch = onlyBatchOf(memory);
-            Bytes body = decompressor.decompress(codecOf(batch), bodyOf(memory)).orElseThrow(() -> tooLarge(batch));
+            Bytes body = decompressor
+                    .decompress(codecOf(batch), bodyOf(memory))
+                    .or(() -> scale == 1 || batch.hasProducerId()
+                            ? Optional.empty()
+                            : new Decompressor(scale * USUAL_BYTES).decompress(codecOf(batch), bodyOf(memory)))
+                    .orElseThrow(() -> tooLarge(batch));
             ByteWriter changes = new ByteWriter(body.length() + body.length() / 8);
             int count = 0;
+            BitSet keyless = new BitSet(0);
             for (ByteReader in = body.reader(); in.hasRemaining(); count++) {
                 try {
                     add(present(field(in)).reader(), batch.baseTimestamp(), partition, pinned, changes);
+                    keyless.set(count, !change.hasKey());
                 } catch (BraidException refusal) {
                     // The Java client would split a batch of several, without end if the others are small.
                     throw count == 0 && !in.hasRemaining() ? refusal : invalid(refusal.getMessage());
@@ -84,28 +105,29 @@ final class Decoder {
             if (count == 0 || count != batch.countOrNull() || count != batch.lastOffset() - batch.baseOffset() + 1) {
                 throw invalid("The batch does not hold the records that it announces.");
             }
-            return new Decoded(batch, count, changes.view());
+            return new Decoded(batch, count, changes.view(), keyless);
         } catch (KafkaException | MalformedException damaged) {
             throw invalid("The batch is damaged: " + damaged.getMessage());
         }
     }
 
-    private static boolean fits(RecordBatch batch, int count, int bytes) {
+    private boolean fits(RecordBatch batch, int count, int bytes) {
         return batch.hasProducerId()
                 ? ProducerBatch.weightOf(count, bytes) <= KafkaProtocol.PRODUCE_BYTES
-                : count <= MAX_RECORDS && bytes <= MAX_BYTES;
+                : count <= scale * USUAL_RECORDS && bytes <= scale * USUAL_BYTES;
     }
 
     /**
      * The Java client answers {@code TOO_LARGE} by splitting the batch and sending it again. Without sequence numbers
      * its later batches would be saved first, so such a producer gets a refusal that is final.
      */
-    private static BraidException tooLarge(RecordBatch batch) {
+    private BraidException tooLarge(RecordBatch batch) {
         return batch.hasProducerId()
                 ? new BraidException(
                         ErrorCode.TOO_LARGE,
                         "An idempotent producer's batch may hold 1.5 MiB before compression. Lower batch.size.")
-                : invalid("A batch may hold 8 MiB before compression, and 150,000 records. Lower batch.size.");
+                : invalid("A batch may hold %d MiB before compression, and %d records. Lower batch.size."
+                        .formatted(scale * (USUAL_BYTES >> 20), scale * USUAL_RECORDS));
     }
 
     private static DefaultRecordBatch onlyBatchOf(MemoryRecords records) {

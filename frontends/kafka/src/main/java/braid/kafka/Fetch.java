@@ -4,6 +4,8 @@ import braid.host.Loop;
 import braid.kafka.Claims.Claim;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One fetch, which waits until its partitions together have enough or its time is up. A partition that is not ready
- * gives nothing, and no error. Sessions are declined, so that each request names all that it wants.
+ * gives nothing, and no error. In a {@link FetchSession} it has only the partitions that are due.
  *
  * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link FetchPosition}), and for
  * the records of partitions that are only being opened. Those would otherwise lose to the same neighbour every time.
@@ -39,6 +41,7 @@ final class Fetch {
         final TopicPartition name;
         final FetchPartition asked;
         final PartitionData answer;
+        final FetchSession.@Nullable Entry entry;
 
         Chunks chunks = new Chunks(0, false);
         long position;
@@ -55,10 +58,22 @@ final class Fetch {
         /** Whether the answer is held for this partition's claim or its watermarks. */
         boolean awaitsEnd;
 
-        Item(TopicPartition name, FetchPartition asked) {
+        Item(TopicPartition name, FetchPartition asked, FetchSession.@Nullable Entry entry) {
+            this.entry = entry;
             this.name = name;
             this.asked = asked;
             this.answer = new PartitionData().setPartitionIndex(asked.partition());
+        }
+
+        boolean wasPassedOver() {
+            return entry != null && entry.wasPassedOver;
+        }
+
+        boolean isToldOfEnd() {
+            return partition != null
+                    && refusal == null
+                    && position == partition.end()
+                    && answer.highWatermark() != FetchPosition.UNKNOWN;
         }
 
         boolean isOpening() {
@@ -74,7 +89,11 @@ final class Fetch {
 
     private final Call<FetchRequestData> call;
     private final List<Item> items = new ArrayList<>();
-    private final FetchResponseData reply = new FetchResponseData();
+    private final FetchSession session;
+
+    /** The session's partitions that have fallen due, and are not yet among the items. */
+    private final ArrayDeque<FetchSession.Entry> woken = new ArrayDeque<>();
+
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
     private boolean held;
@@ -85,16 +104,25 @@ final class Fetch {
 
     private Fetch(Call<FetchRequestData> call) {
         this.call = call;
+        this.session = call.connection().fetchSession;
     }
 
     static CompletableFuture<FetchResponseData> start(Call<FetchRequestData> call) {
         call.requireFew(call.request().topics(), FetchTopic::partitions);
         Fetch fetch = new Fetch(call);
-        for (FetchTopic topic : call.request().topics()) {
-            FetchableTopicResponse answers = new FetchableTopicResponse().setTopic(topic.topic());
-            fetch.reply.responses().add(answers);
-            for (FetchPartition asked : topic.partitions()) {
-                answers.partitions().add(fetch.add(new TopicPartition(topic.topic(), asked.partition()), asked));
+        Errors error = fetch.session.update(call.request());
+        if (error != Errors.NONE) {
+            return CompletableFuture.completedFuture(new FetchResponseData().setErrorCode(error.code()));
+        }
+        call.requireFew(fetch.session.partitions());
+        call.connection().weighPartitions();
+        if (fetch.session.isOpen()) {
+            fetch.session.serve(fetch::onDue);
+        } else {
+            for (FetchTopic topic : call.request().topics()) {
+                for (FetchPartition asked : topic.partitions()) {
+                    fetch.add(new Item(new TopicPartition(topic.topic(), asked.partition()), asked, null));
+                }
             }
         }
         fetch.attempt();
@@ -110,7 +138,12 @@ final class Fetch {
         }
         if (!call.connection().isOpen()) {
             finish();
-        } else if (gather(false) || held) {
+            return;
+        }
+        for (FetchSession.Entry entry; (entry = woken.poll()) != null; ) {
+            add(new Item(entry.name, entry.asked, entry));
+        }
+        if (gather(false) || held) {
             finishOrHold();
         }
     }
@@ -122,23 +155,34 @@ final class Fetch {
         }
     }
 
-    private PartitionData add(TopicPartition name, FetchPartition asked) {
-        Item item = new Item(name, asked);
+    private void onDue(FetchSession.Entry entry) {
+        woken.add(entry);
+        wakeIfParked();
+    }
+
+    private void add(Item item) {
         items.add(item);
-        item.awaitsEnd = !call.connection().claims.isAsking(name); // One that an earlier fetch awaited in vain is slow.
+        Claims claims = call.connection().claims;
+        Claim granted = claims.granted(item.name);
+        if (granted != null) {
+            onClaimed(item, granted);
+        }
+        if (item.partition != null || item.refusal != null) {
+            return;
+        }
+        item.awaitsEnd = !claims.isAsking(item.name); // One that an earlier fetch awaited in vain is slow.
         Futures.whenDone(
                 call.broker().loop,
-                call.connection()
-                        .claims
-                        .toFetch(call, name, asked.fetchOffset())
-                        .thenAccept(claim -> onClaimed(item, claim)),
-                claimed -> wakeIfParked(),
+                claims.toFetch(call, item.name, item.asked.fetchOffset()),
+                claim -> {
+                    onClaimed(item, claim);
+                    wakeIfParked();
+                },
                 refusal -> {
                     item.refusal = refusal;
                     item.awaitsEnd = false;
                     wakeIfParked();
                 });
-        return item.answer;
     }
 
     private void onClaimed(Item item, Claim claim) {
@@ -147,14 +191,20 @@ final class Fetch {
         }
         item.awaitsEnd = false;
         Partition partition = call.broker().cache.partition(claim);
-        // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
-        if (partition.has(item.asked.fetchOffset())) {
-            item.position = partition.numbering.positionOf(item.asked.fetchOffset());
-            item.partition = partition;
-            item.place = partition.onAsked(this, call.connection(), item.position);
-            if (holdsForEnds) {
-                checkEnd(item);
+        try {
+            // A claim that an earlier fetch asked for may not reach this one's offset, and must then be made again.
+            if (!partition.has(item.asked.fetchOffset())) {
+                return;
             }
+        } catch (BraidException unsafe) {
+            item.refusal = unsafe;
+            return;
+        }
+        item.position = partition.numbering.positionOf(item.asked.fetchOffset());
+        item.partition = partition;
+        item.place = partition.onAsked(this, call.connection(), item.position, item.wasPassedOver());
+        if (holdsForEnds) {
+            checkEnd(item);
         }
     }
 
@@ -180,6 +230,10 @@ final class Fetch {
             held = true;
             holdsForEnds = true;
             items.forEach(this::checkEnd);
+            if (!mustHold()) {
+                finish();
+                return;
+            }
             if (timer != null) {
                 timer.cancel();
             }
@@ -188,15 +242,23 @@ final class Fetch {
                 timer = call.broker().loop.schedule(HOLD_FOR_OPENING_MICROS, this::finish);
                 attempt();
             });
-        }
-        if (items.stream().noneMatch(item -> (holdsForEnds && item.awaitsEnd) || item.isOpening())) {
+        } else if (!mustHold()) {
             finish();
         }
     }
 
+    private boolean mustHold() {
+        for (Item item : items) {
+            if ((holdsForEnds && item.awaitsEnd) || item.isOpening()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A partition whose shards do not answer holds up no others. */
     private void checkEnd(Item item) {
-        if (item.partition == null || item.place == null || item.refusal != null) {
+        if (item.partition == null || item.place == null || item.refusal != null || item.wasPassedOver()) {
             return;
         }
         CompletableFuture<Void> check = item.place.awaited();
@@ -215,7 +277,7 @@ final class Fetch {
         }
     }
 
-    /** Fills in the reply, in the order of the request, and returns whether it should go now. */
+    /** Fills in the answers, in order, and returns whether it should go now. */
     private boolean gather(boolean encodes) {
         int maxBytes = Math.min(
                 call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
@@ -265,22 +327,46 @@ final class Fetch {
             }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
-                call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
-                item.answer.setErrorCode(KafkaErrors.ofReading(item.refusal).code());
+                item.answer.setErrorCode(refuse(item, item.refusal).code());
             }
         }
-        if (call.isFromLibrdkafka()) {
-            leaveOutUnknownEnds();
+        FetchResponseData reply = new FetchResponseData().setSessionId(session.id());
+        for (Item item : items) {
+            if (isToBeTold(item)) {
+                addTo(reply.responses(), item);
+            }
+            if (withRecords && item.entry != null && item.partition != null && item.isToldOfEnd()) {
+                item.entry.fallQuiet(item.partition);
+            }
         }
+        session.onAnswered();
         done.complete(reply);
     }
 
-    /** librdkafka would store "unknown" over the watermarks that it has. Java's client and sarama need every partition. */
-    private void leaveOutUnknownEnds() {
-        for (FetchableTopicResponse topic : reply.responses()) {
-            topic.partitions()
-                    .removeIf(answer -> answer.errorCode() == Errors.NONE.code()
-                            && answer.highWatermark() == FetchPosition.UNKNOWN);
+    private Errors refuse(Item item, BraidException why) {
+        String what = "cannot read " + call.caller().nameOf(item.name.topic()) + "-" + item.name.partition();
+        if (why.code() == ErrorCode.CURSOR_EXPIRED
+                && (call.isRestoringAStore() || (item.partition != null && item.partition.resetsOnExpiry()))) {
+            call.complain(what + ", and may reset: " + why.getMessage());
+            return Errors.OFFSET_OUT_OF_RANGE;
         }
+        return call.refuseReading(what, why);
+    }
+
+    /** librdkafka would store "unknown" over the watermarks that it has. Java's client and sarama need every partition that they name in full. */
+    private boolean isToBeTold(Item item) {
+        boolean isNews = item.entry != null && item.entry.onAnswer(item.answer);
+        return FetchSession.isIncremental(call.request())
+                ? isNews
+                : item.refusal != null
+                        || item.answer.highWatermark() != FetchPosition.UNKNOWN
+                        || !call.isFromLibrdkafka();
+    }
+
+    private static void addTo(List<FetchableTopicResponse> topics, Item item) {
+        if (topics.isEmpty() || !topics.get(topics.size() - 1).topic().equals(item.name.topic())) {
+            topics.add(new FetchableTopicResponse().setTopic(item.name.topic()));
+        }
+        topics.get(topics.size() - 1).partitions().add(item.answer);
     }
 }

@@ -15,7 +15,7 @@ final class FetchPosition {
     /** Kafka's value for an offset that the broker does not know. */
     static final long UNKNOWN = -1;
 
-    private static final long REST_MICROS = 250_000;
+    static final long REST_MICROS = 250_000;
     private static final long REFRESH_MICROS = 500_000;
     private static final long STALE_MICROS = 1_000_000;
 
@@ -53,8 +53,13 @@ final class FetchPosition {
         return isNew;
     }
 
-    void onAsked(long from) {
+    /** A consumer whose fetches have {@linkplain FetchSession passed over} the partition has not rested meanwhile. */
+    void onAsked(long from, boolean wasPassedOver) {
         long now = now();
+        if (wasPassedOver) {
+            usedAt = now;
+            activeAt = now;
+        }
         boolean hasMoved = from != lastAsked;
         lastAsked = from;
         hasRested = from != position || now - usedAt >= REST_MICROS;

@@ -6,6 +6,7 @@ import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finished rebalance. It is stored before any consumer hears of it, so another frontend can go on without a new one.
@@ -22,11 +23,24 @@ record Generation(
         List<Beginning> beginnings,
         Bytes droppedBits) {
     /** The numbers are those of a {@link JoinPoint}. Earlier releases stored 0 for them. */
-    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long lastJoinMillis, long silentShards) {
+    record Seat(
+            Member.Profile profile,
+            Bytes assignment,
+            long joinedAtMillis,
+            long lastJoinMillis,
+            long silentShards,
+            @Nullable Lease lease,
+            long silentMicros) {
         static Seat of(Member member) {
             JoinPoint joined = member.joined;
             return new Seat(
-                    member.profile, member.assignment, joined.millis(), joined.lastJoinMillis(), joined.silentShards());
+                    member.profile,
+                    member.assignment,
+                    joined.millis(),
+                    joined.lastJoinMillis(),
+                    joined.silentShards(),
+                    member.lease,
+                    member.storedSilence);
         }
     }
 

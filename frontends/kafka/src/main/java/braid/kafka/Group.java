@@ -9,6 +9,7 @@ import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
 import braid.model.Stamps;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * JOINING   -> EMPTY                       nobody is left
  * ASSIGNING -> STABLE                      the leader's assignment is stored
  * </pre>
+ *
+ * <p>Or all its members have leases, and its {@link Reconciler} assigns. It is then only ever EMPTY or STABLE.
  */
 final class Group {
     /** Workers that start together share one rebalance. */
@@ -61,6 +65,8 @@ final class Group {
         }
     }
 
+    final Reconciler reconciler;
+
     private final Loop loop;
     private final Function<Generation, CompletableFuture<Void>> store;
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -78,6 +84,7 @@ final class Group {
     Group(Loop loop, Generation last, long forgottenBefore, Function<Generation, CompletableFuture<Void>> store) {
         this.loop = loop;
         this.store = store;
+        this.reconciler = new Reconciler(loop, this);
         this.forgottenBefore = forgottenBefore;
         this.generation = last.number();
         this.protocolType = last.protocolType();
@@ -90,6 +97,9 @@ final class Group {
                     new JoinPoint(joinedAt, seat.lastJoinMillis(), seat.silentShards(), List.of()),
                     loop);
             member.assignment = seat.assignment();
+            member.lease = seat.lease();
+            member.storedSilence = seat.silentMicros();
+            member.heardAt -= seat.silentMicros();
             members.put(member.id(), member);
         }
         last.beginnings().forEach(beginning -> beginnings.put(beginning.topic(), beginning));
@@ -109,6 +119,51 @@ final class Group {
         return members.values().stream().anyMatch(member -> member.profile.mayHideFetchErrors())
                 ? Long.MAX_VALUE
                 : forgottenBefore;
+    }
+
+    /** Returns whether its members use the consumer protocol. An empty group takes members of either. */
+    boolean hasLeases() {
+        return !members.isEmpty() && members.values().iterator().next().lease != null;
+    }
+
+    /** Returns the state by the name that Kafka's tools show. */
+    String state() {
+        return hasLeases() && !reconciler.isSettled() ? "Reconciling" : phase.kafkaName;
+    }
+
+    @Nullable
+    Member member(String id) {
+        return members.get(id);
+    }
+
+    /** Takes in a member that has a lease, perhaps in the place of another. */
+    void seat(Member member, @Nullable Member former, StampBarrier line) {
+        if (former != null) {
+            members.remove(former.id());
+        }
+        members.put(member.id(), member);
+        protocolType = ConsumerProtocol.PROTOCOL_TYPE;
+        protocol = "";
+        leader = "";
+        enter(Phase.STABLE);
+        onJoin(line);
+        reconciler.onMembersChanged();
+    }
+
+    void onJoin(StampBarrier line) {
+        forgottenBefore = line.silentShards() == 0 ? Stamps.ofMillis(line.millis()) : Long.MAX_VALUE;
+    }
+
+    int generation() {
+        return generation;
+    }
+
+    int nextGeneration() {
+        return ++generation;
+    }
+
+    void save() {
+        saveThen(() -> {});
     }
 
     boolean wasDoubted() {
@@ -141,7 +196,7 @@ final class Group {
 
     /** A leader starts a rebalance when a topic appears. One that has restarted does not know that it leads. */
     boolean lacksLeader() {
-        return phase == Phase.STABLE && !members.containsKey(leader);
+        return phase == Phase.STABLE && !members.containsKey(leader) && !hasLeases();
     }
 
     /** Returns each topic that a member subscribes to, with the number of its partitions that are assigned. */
@@ -157,7 +212,7 @@ final class Group {
     /** Makes an empty group new to these topics. */
     void forget(Collection<String> topics) {
         topics.forEach(beginnings::remove);
-        saveThen(() -> {});
+        save();
     }
 
     List<String> begun() {
@@ -171,7 +226,7 @@ final class Group {
     /** Notes topics in which a consumer that is no member has committed. */
     void begin(Collection<String> topics, StampBarrier line) {
         topics.forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
-        saveThen(() -> {});
+        save();
     }
 
     /** Notes that the group may have lost offsets, in the topics that it has and in those of a consumer that is turned away. */
@@ -180,7 +235,7 @@ final class Group {
                 .flatMap(each -> ConsumerMetadata.topicsOf(type, each.metadata()).stream())
                 .forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
         beginnings.replaceAll((topic, beginning) -> beginning.withLossAfter(lostAfter));
-        saveThen(() -> {});
+        save();
     }
 
     /** Keeps nothing of dropped feeds but a trace of their names, which it returns. The caller stores that. */
@@ -218,7 +273,7 @@ final class Group {
         }
         members.put(profile.id(), joiner);
         protocolType = type;
-        forgottenBefore = line.silentShards() == 0 ? Stamps.ofMillis(line.millis()) : Long.MAX_VALUE;
+        onJoin(line);
         CompletableFuture<JoinGroupResponseData> answer = new CompletableFuture<>();
         joiner.joining = answer;
         if (restarted
@@ -268,11 +323,15 @@ final class Group {
     }
 
     /** A consumer commits just before it joins again, and one that is no member may commit to an empty group. */
-    Errors mayCommit(String id, @Nullable String instance, int ofGeneration) {
+    Errors mayCommit(String id, @Nullable String instance, int ofGeneration, List<KafkaOffset> offsets) {
         if (ofGeneration < 0 && phase == Phase.EMPTY) {
             return Errors.NONE;
         }
         Errors error = hear(id, instance, ofGeneration);
+        Member member = members.get(id);
+        if (error == Errors.STALE_MEMBER_EPOCH && member != null && member.hasKeptSince(ofGeneration, offsets)) {
+            return Errors.NONE;
+        }
         return error == Errors.NONE && phase == Phase.ASSIGNING ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
@@ -280,8 +339,7 @@ final class Group {
         Member member = id.isEmpty() && instance != null ? withInstance(instance) : members.get(id);
         Errors error = identify(member == null ? id : member.id(), instance);
         if (error == Errors.NONE && member != null) {
-            remove(member);
-            rebalance();
+            expel(List.of(member));
         }
         return error;
     }
@@ -295,12 +353,17 @@ final class Group {
                 .orElse(0);
         boolean overdue = phase != Phase.STABLE && now - phaseBegan > patience * 1000L;
         List<Member> gone = members.values().stream()
-                .filter(member ->
-                        member.hasTimedOut(now) || (overdue && member.joining == null && member.syncing == null))
+                .filter(member -> member.hasTimedOut(now)
+                        || member.isLateToRevoke(now)
+                        || (overdue && member.joining == null && member.syncing == null))
                 .toList();
-        gone.forEach(this::remove);
         if (!gone.isEmpty()) {
-            rebalance();
+            expel(gone);
+        } else if (!members.values().stream()
+                .filter(member -> member.noteSilence(now))
+                .toList()
+                .isEmpty()) {
+            save();
         }
     }
 
@@ -315,10 +378,13 @@ final class Group {
             return error;
         }
         member.heardAt = loop.nowMicros();
+        if (member.lease != null) {
+            return member.lease.isCurrent(ofGeneration) ? Errors.NONE : Errors.STALE_MEMBER_EPOCH;
+        }
         return ofGeneration == generation ? Errors.NONE : Errors.ILLEGAL_GENERATION;
     }
 
-    private Errors identify(String id, @Nullable String instance) {
+    Errors identify(String id, @Nullable String instance) {
         Member holder = instance == null ? null : withInstance(instance);
         if (holder != null && !holder.id().equals(id)) {
             return Errors.FENCED_INSTANCE_ID;
@@ -326,14 +392,15 @@ final class Group {
         return members.containsKey(id) ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
     }
 
-    private @Nullable Member withInstance(String instance) {
+    @Nullable
+    Member withInstance(String instance) {
         return members.values().stream()
                 .filter(member -> instance.equals(member.profile.instance()))
                 .findAny()
                 .orElse(null);
     }
 
-    private boolean hasRoomFor(Profile profile, @Nullable Member replaced) {
+    boolean hasRoomFor(Profile profile, @Nullable Member replaced) {
         return (replaced != null || members.size() < MAX_MEMBERS)
                 && profile.protocols().size() <= MAX_PROTOCOLS
                 && bytes() - (replaced == null ? 0 : replaced.profile.bytes()) + profile.bytes() <= MAX_BYTES;
@@ -344,6 +411,7 @@ final class Group {
         List<Member> others =
                 members.values().stream().filter(member -> member != replaced).toList();
         return !type.isEmpty()
+                && !hasLeases()
                 && (others.isEmpty() || type.equals(protocolType))
                 && commonProtocol(profile, others) != null;
     }
@@ -366,20 +434,36 @@ final class Group {
         return ConsumerMetadata.partitionsOf(protocolType, member.assignment);
     }
 
-    private void assign(Member member, Bytes assignment) {
+    void assign(Member member, Bytes assignment) {
         member.assignment = assignment;
         for (KafkaPartition partition : partitionsOf(member)) {
             beginnings.computeIfAbsent(partition.feed(), topic -> Beginning.of(topic, member.joined, generation));
         }
     }
 
-    private void remove(Member member) {
-        members.remove(member.id());
-        forgottenBefore = Long.MAX_VALUE; // It may have read on since the others joined.
-        member.refuse(Errors.UNKNOWN_MEMBER_ID);
+    private void expel(List<Member> gone) {
+        boolean hadLeases = hasLeases();
+        forgottenBefore = Long.MAX_VALUE; // They may have read on since the others joined.
+        for (Member member : gone) {
+            members.remove(member.id());
+            member.refuse(Errors.UNKNOWN_MEMBER_ID);
+        }
+        if (hadLeases) {
+            generation++;
+            enter(members.isEmpty() ? Phase.EMPTY : Phase.STABLE);
+            reconciler.onMembersChanged();
+            save();
+        } else {
+            rebalance();
+        }
     }
 
+    /** Makes every member join again. */
     void rebalance() {
+        if (hasLeases()) {
+            expel(List.copyOf(members.values()));
+            return;
+        }
         if (phase == Phase.EMPTY) {
             gatherUntil = loop.nowMicros() + GATHER_MICROS;
             loop.schedule(GATHER_MICROS, this::finishJoining);
@@ -401,7 +485,7 @@ final class Group {
         generation++;
         if (members.isEmpty()) {
             enter(Phase.EMPTY);
-            saveThen(() -> {});
+            save();
             return;
         }
         enter(Phase.ASSIGNING);

@@ -1,8 +1,11 @@
 package braid.kafka;
 
+import braid.host.Loop;
+import braid.host.real.AdmissionQueue;
 import braid.host.real.FrameReader;
 import braid.host.real.MemoryBudget;
 import braid.host.real.OutputMeter;
+import braid.host.real.ReadTurn;
 import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -29,6 +32,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +54,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int FIELD_BYTES = 64;
 
     /** How often a connection that waits for memory looks again. */
-    private static final long RECHECK_MILLIS = 20;
+    private static final long RECHECK_MILLIS = ReadTurn.LOOK_MILLIS;
 
     /** How long an evicted producer may go on sending, so that it comes to read its answers rather than a reset. */
     private static final long LINGER_SECONDS = 5;
@@ -66,6 +70,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         final List<Runnable> lastChecks = new ArrayList<>(0);
         boolean wantsReply = true;
 
+        /** The memory of a write, unless it is parked. */
+        AdmissionQueue.@Nullable Reservation reservation;
+
         @Nullable
         ApiMessage reply;
 
@@ -77,8 +84,10 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     final Claims claims = new Claims();
     final Rewinds rewinds = new Rewinds();
+    final FetchSession fetchSession;
     final WriteScope errand;
     final WriteQueue writes;
+    final BatchMemory batchMemory;
     final ProducerHandover handover;
     final Login login;
     long id;
@@ -94,6 +103,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** The name that the client gave for its software, if any. */
     String software = "";
+
+    /** Whether any request has come. */
+    boolean hasSpoken;
 
     private final Broker broker;
     final Channel channel;
@@ -111,13 +123,18 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final ReadThrottle.Lane lane;
     private final Leftovers leftovers;
 
-    /** The table and token of its last write. A request is admitted before it is read, so that stands for the next. */
+    /** The table and token of its last write. */
     private volatile String account = "";
 
     private @Nullable Exchange exclusive;
+
+    /** For the write that is to start next. */
+    private AdmissionQueue.@Nullable Reservation nextWrite;
+
     private Runnable closeListener = () -> {};
     private boolean advancing;
     private boolean awaitingMemory;
+    private volatile boolean hasParkedWrite;
 
     /** Whether its next request can start without the client's help. The time that this takes is no stall. */
     private volatile boolean waitsForNode = true;
@@ -138,8 +155,10 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     KafkaConnection(Broker broker, Channel channel, String host, Login login) {
         this.errand = new WriteScope(broker.context);
-        this.writes = new WriteQueue(broker.loop, errand);
+        this.writes = new WriteQueue(broker.context, errand);
+        this.batchMemory = new BatchMemory(broker.loop, broker.budget.writes(), channel);
         this.handover = new ProducerHandover(broker.context);
+        this.fetchSession = new FetchSession(broker.loop);
         this.login = login;
         this.broker = broker;
         this.channel = channel;
@@ -206,13 +225,12 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Counts what is kept for the partitions that this connection has asked for. */
-    void onClaims(long bytes) {
-        remembered.set(bytes);
+    void weighPartitions() {
+        remembered.set(claims.bytes() + fetchSession.bytes());
     }
 
     /** Says that the present request writes, and whether its sender expects an answer. */
-    void onWrite(String topic, boolean wantsReply) {
-        account = (topic.length() > Caller.MAX_NAME_CHARS ? "" : topic) + " " + MemoryBudget.tokenOf(channel);
+    void onWrite(boolean wantsReply) {
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
     }
@@ -337,19 +355,52 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         long backlog = backlogBytes.get();
         if (backlog == 0) {
             return arriving <= MemoryBudget.SMALL_BYTES
-                    || (budget.admitsInTurn(account, arriving) && lane.admits(account));
+                    || lane.admits(() -> new ReadTurn(
+                            budget,
+                            accountOf(ByteBuffer.wrap(frames.peek(ProduceHead.BYTES))),
+                            arriving,
+                            channel.eventLoop(),
+                            this::readIfRoom));
         }
         return backlog < BACKLOG_BYTES
                 && !budget.isCrowded()
                 && broker.inflow.admitsAnother(arriving)
-                && budget.admitsInTurn(account, backlog + arriving);
+                && !hasParkedWrite
+                && !budget.requests().hasWaiting(account);
     }
 
     /** Counts memory of the present write, and returns what gives it back. */
-    Runnable countWrite(long bytes) {
-        String charged = account;
-        budget.addWork(charged, bytes);
-        return () -> budget.addWork(charged, -bytes);
+    private String accountOf(ByteBuffer request) {
+        return MemoryBudget.accountOf(ProduceHead.firstTopicOf(request), channel);
+    }
+
+    /**
+     * Has the present write wait for something that may take long. It gives its memory back, and counts as a request that has not
+     * started, for which the connection can be evicted. The wait then fails.
+     */
+    CompletableFuture<Void> parkWhile(BooleanSupplier obstacle) {
+        Exchange write = started.getLast();
+        if (write.reservation != null) {
+            write.reservation.close();
+            write.reservation = null;
+            unanswered.add(write.bytes);
+        }
+        unanswered.onProgress();
+        BooleanSupplier waits = () -> !refused && !(write.wantsReply && hasClientLeft()) && obstacle.getAsBoolean();
+        hasParkedWrite = waits.getAsBoolean();
+        if (refused) {
+            return Futures.refused(ErrorCode.OVERLOADED, "The write waited for a shard" + NEEDED + ".");
+        } else if (!hasParkedWrite) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        Loop.Timer looks = broker.loop.every(RECHECK_MILLIS * 1000, () -> {
+            unanswered.onProgress();
+            if (!waits.getAsBoolean()) {
+                over.complete(null);
+            }
+        });
+        return over.thenRun(looks::cancel).thenCompose(done -> parkWhile(() -> false));
     }
 
     /** Frees what has not started. A write that has is answered first, or its producer would send it again. */
@@ -418,6 +469,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         login.end();
         remembered.close();
         closeListener.run();
+        fetchSession.close();
         advance();
     }
 
@@ -428,6 +480,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         advancing = true;
         try {
+
             sendReplies();
             if (!isOpen()) {
                 // Nobody will take their answers, and they would only keep live clients waiting.
@@ -458,6 +511,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
             drop(malformed.toString());
         } finally {
             advancing = false;
+            if (refused && nextWrite != null) {
+                nextWrite.close();
+            }
         }
     }
 
@@ -466,18 +522,32 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (frame == null) {
             return false;
         }
+        if (!hasSpoken) {
+            hasSpoken = true;
+            broker.sendAwayIfInTrouble(this);
+        }
         boolean writes = isWrite(frame);
         return (started.isEmpty() || (writes && exclusive == null))
                 && (channel.isWritable() || !isOpen())
-                && hasMemoryFor(frame.capacity(), writes);
+                && (writes ? hasMemoryForWrite(frame) : orLookAgain(broker.lookups.admits(frame.capacity())));
     }
 
     static boolean isWrite(ByteBuffer frame) {
         return frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
     }
 
-    private boolean hasMemoryFor(int requestBytes, boolean writes) {
-        boolean admitted = writes ? budget.admitsInTurn(account, requestBytes) : broker.lookups.admits(requestBytes);
+    private boolean hasMemoryForWrite(ByteBuffer frame) {
+        if (nextWrite == null) {
+            account = accountOf(frame);
+            nextWrite = budget.requests().reserve(account, frame.capacity() + REQUEST_OVERHEAD_BYTES);
+            if (!nextWrite.isGranted()) {
+                var unused = nextWrite.await(broker.loop, this::advance).thenRun(this::advance);
+            }
+        }
+        return nextWrite.isGranted() && orLookAgain(!budget.haveRequestsSwollenBeside(frame.capacity()));
+    }
+
+    private boolean orLookAgain(boolean admitted) {
         if (!admitted && !awaitingMemory) {
             awaitingMemory = true;
             broker.loop.schedule(RECHECK_MILLIS * 1000, () -> {
@@ -492,11 +562,19 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         lane.onStarted(frame.capacity());
         Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
         started.add(exchange);
+        exchange.reservation = nextWrite;
+        nextWrite = null;
         remembered.onProgress();
         exclusive = exchange;
         closeListener = () -> {};
         RequestReader body = new RequestReader(frame);
-        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, body);
+        CompletableFuture<? extends ApiMessage> answer;
+        try {
+            answer = broker.apis.answer(broker, this, exchange.head, body);
+        } catch (RuntimeException malformed) {
+            giveBack(exchange);
+            throw malformed;
+        }
         introduce(exchange.head);
         account(exchange, body.fields(), answer);
         var unused = answer.whenComplete((reply, failure) -> {
@@ -530,10 +608,20 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         unanswered.add(-exchange.bytes);
         if (exchange.head.key() == Apis.PRODUCE) {
-            Runnable giveBack = countWrite(bytes);
-            var unused = answer.whenComplete((reply, failure) -> giveBack.run());
+            if (exchange.reservation != null) {
+                exchange.reservation.resize(bytes);
+            }
+            var unused = answer.whenComplete((reply, failure) -> giveBack(exchange));
         } else {
             broker.lookups.countUntil(answer, bytes + (long) fields * Lookups.CALL_BYTES / 2); // A partition has two.
+        }
+    }
+
+    private void giveBack(Exchange write) {
+        if (write.reservation != null) {
+            write.reservation.close();
+        } else {
+            unanswered.add(-write.bytes);
         }
     }
 

@@ -41,6 +41,28 @@ final class KafkaErrors {
         };
     }
 
+    /** Returns whether a refusal means that an offset cannot be read from. */
+    static boolean isGone(BraidException why) {
+        return why.code() == ErrorCode.CURSOR_EXPIRED
+                || why.code() == ErrorCode.CURSOR_UNSAFE
+                || why.code() == ErrorCode.CURSOR_FOREIGN;
+    }
+
+    static Errors ofReading(BraidException why, Call<?> call) {
+        return isGone(why) ? ofGoneRecords(call) : ofReading(why);
+    }
+
+    /**
+     * Only clients that are known to report {@code POLICY_VIOLATION} get it. Java's would throw away the records that the same poll has
+     * taken from other partitions, and go on after them.
+     */
+    static Errors ofGoneRecords(Call<?> call) {
+        boolean isKnown = call.isFromLibrdkafka()
+                || call.isFromAny("kgo", "kafkajs", "kafka-python", "sarama")
+                || call.head().clientId().endsWith("kafka-go)");
+        return isKnown && !call.isFromJava() ? Errors.POLICY_VIOLATION : Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+
     /** The name of the last one misleads, but it is the error that every client reports and none resets on. */
     static Errors ofReading(BraidException why) {
         return switch (why.code()) {

@@ -33,9 +33,8 @@ final class LogStart {
         if (!isKnown()) {
             return FetchPosition.UNKNOWN;
         }
-        return position < partition.end()
-                ? partition.numbering.offsetAfter(position)
-                : partition.numbering.offsetAt(position);
+        long first = Math.max(position, partition.deleted());
+        return first < partition.end() ? partition.numbering.offsetAfter(first) : partition.numbering.offsetAt(first);
     }
 
     /**

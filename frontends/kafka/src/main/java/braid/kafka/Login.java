@@ -41,12 +41,12 @@ final class Login {
     }
 
     static CompletableFuture<SaslHandshakeResponseData> handshake(Call<SaslHandshakeRequestData> call) {
-        // After version 0 a client sends its password outside any request. It is listed since clients look for it.
-        Errors error = call.version() == 0
-                ? Errors.UNSUPPORTED_VERSION
-                : call.request().mechanism().equals(MECHANISM) ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM;
+        Errors error = call.request().mechanism().equals(MECHANISM) ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM;
+        KafkaConnection connection = call.connection();
         if (error != Errors.NONE) {
-            call.complain("cannot log in: that needs SaslHandshake version 1 and the mechanism " + MECHANISM);
+            call.complain("cannot log in: that needs the mechanism " + MECHANISM);
+        } else if (call.version() == 0) {
+            BareLogin.expectOn(connection);
         }
         return completedFuture(
                 new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(List.of(MECHANISM)));

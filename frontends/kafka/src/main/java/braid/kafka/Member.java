@@ -1,10 +1,16 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.host.Loop;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -12,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One consumer of a group. */
 final class Member {
+    private static final long SILENCE_STEP_MICROS = 3_000_000;
+
     /** A way of assigning partitions that a consumer knows, and what it says for it. Only consumers read that. */
     record Protocol(String name, Bytes metadata) {}
 
@@ -57,15 +65,32 @@ final class Member {
         }
     }
 
-    final Profile profile;
+    Profile profile;
     Bytes assignment = Bytes.EMPTY;
 
-    final JoinPoint joined;
+    JoinPoint joined;
 
     long heardAt;
 
     /** When its offsets were last {@linkplain StoredGroup#watchOffsets checked}. */
     long checkedAt;
+
+    /** Null under the classic protocol, which uses none of the next fields either. */
+    @Nullable
+    Lease lease;
+
+    /** The lease under which it last gave up partitions. It is not stored. */
+    @Nullable
+    Lease beforeRevoking;
+
+    /** Whether its lease has changed since its last answer. */
+    boolean hasNews = true;
+
+    long revokingSince;
+    long lookedUpAt;
+
+    /** For how long the stored group says that it has been silent. */
+    long storedSilence;
 
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;
@@ -78,6 +103,8 @@ final class Member {
         this.joined = joined;
         this.heardAt = loop.nowMicros();
         this.checkedAt = heardAt;
+        this.revokingSince = heardAt;
+        this.lookedUpAt = heardAt;
     }
 
     static JoinGroupResponseData joinRefusal(String id, Errors why) {
@@ -90,6 +117,22 @@ final class Member {
 
     String id() {
         return profile.id;
+    }
+
+    Lease lease() {
+        return requireNonNull(lease);
+    }
+
+    /** Returns whether its silence has changed, and must be stored. A session this long must not begin anew with each coordinator. */
+    boolean noteSilence(long now) {
+        long before = storedSilence;
+        storedSilence = lease == null ? 0 : (now - heardAt) / SILENCE_STEP_MICROS * SILENCE_STEP_MICROS;
+        return storedSilence != before;
+    }
+
+    /** Returns whether it has had all its time to give partitions up. */
+    boolean isLateToRevoke(long now) {
+        return lease != null && !lease.revoking().isEmpty() && now - revokingSince > profile.rebalanceMillis * 1000L;
     }
 
     /** A consumer sends no heartbeats while it waits for an answer. */
@@ -117,5 +160,18 @@ final class Member {
     void refuse(Errors why) {
         answerJoin(joinRefusal(id(), why));
         answerSync(syncRefusal(why));
+    }
+
+    /** A commit can cross the heartbeat that gives up other partitions. Its epoch is then stale only for those. */
+    boolean hasKeptSince(int epoch, List<KafkaOffset> offsets) {
+        if (beforeRevoking == null || !beforeRevoking.isCurrent(epoch) || lease().epoch() == Lease.AWAY) {
+            return false;
+        }
+        Set<TopicPartition> kept = beforeRevoking
+                .assigned()
+                .items()
+                .map(item -> new TopicPartition(item.topic().name(), item.partition()))
+                .collect(Collectors.toSet());
+        return offsets.stream().allMatch(offset -> kept.contains(new TopicPartition(offset.feed(), offset.stream())));
     }
 }

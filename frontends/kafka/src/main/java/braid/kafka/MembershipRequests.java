@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -35,28 +37,56 @@ import org.apache.kafka.common.requests.JoinGroupRequest;
 
 /** The requests by which consumers find their {@link Group}, and come and go. */
 final class MembershipRequests {
-    private static final int MIN_SESSION_MILLIS = 1000;
-    private static final int MAX_SESSION_MILLIS = 1_800_000;
+    static final int MIN_SESSION_MILLIS = 1000;
+    static final int MAX_SESSION_MILLIS = 1_800_000;
 
     private MembershipRequests() {}
 
+    /** Early versions name one key, and later ones a list. */
     static CompletableFuture<FindCoordinatorResponseData> findCoordinator(Call<FindCoordinatorRequestData> call) {
         FindCoordinatorResponseData reply = new FindCoordinatorResponseData();
+        if (call.version() >= 4) {
+            return findCoordinators(call, call.request().coordinatorKeys()).thenApply(reply::setCoordinators);
+        }
+        return findCoordinators(call, List.of(call.request().key()))
+                .thenApply(all -> all.get(0))
+                .thenApply(only -> reply.setErrorCode(only.errorCode())
+                        .setErrorMessage(only.errorMessage())
+                        .setNodeId(only.nodeId())
+                        .setHost(only.host())
+                        .setPort(only.port()));
+    }
+
+    private static CompletableFuture<List<Coordinator>> findCoordinators(
+            Call<FindCoordinatorRequestData> call, List<String> keys) {
         if (call.request().keyType() != CoordinatorType.GROUP.id()) {
-            call.complain("has a transactional.id, and Braid has no transactions.");
-            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
-                    .setErrorMessage("Braid has no transactions."));
+            short error = MissingFeatures.refuseTransactions(call).code();
+            return completedFuture(keys.stream()
+                    .map(key -> new Coordinator()
+                            .setKey(key)
+                            .setNodeId(-1)
+                            .setPort(-1)
+                            .setErrorCode(error)
+                            .setErrorMessage(MissingFeatures.NO_TRANSACTIONS))
+                    .toList());
         }
         // With a coordinator, librdkafka asks for metadata, and gives that up for minutes if its token is suspended.
         CompletableFuture<?> served = call.broker().context.isSecured()
                 ? call.caller().client.call(new FindBrokers())
                 : completedFuture(null);
-        return served.thenCompose(yes -> call.broker().directory.refresh()).thenApply(brokers -> {
-            var coordinator =
-                    CoordinatorLocator.coordinatorOf(brokers, call.request().key());
-            Address address = Address.parse(coordinator.address());
-            return reply.setNodeId(coordinator.node()).setHost(address.host()).setPort(address.port());
-        });
+        return served.thenCompose(yes -> call.broker().directory.refresh())
+                .thenApply(brokers -> keys.stream()
+                        .map(key -> {
+                            var coordinator = CoordinatorLocator.coordinatorOf(brokers, key);
+                            Address address = Address.parse(coordinator.address());
+                            return new Coordinator()
+                                    .setKey(key)
+                                    .setErrorMessage(null)
+                                    .setNodeId(coordinator.node())
+                                    .setHost(address.host())
+                                    .setPort(address.port());
+                        })
+                        .toList());
     }
 
     static CompletableFuture<JoinGroupResponseData> join(Call<JoinGroupRequestData> call) {
@@ -90,20 +120,36 @@ final class MembershipRequests {
                 request.rebalanceTimeoutMs() < 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
                 protocols,
                 SkipGuard.isNeededFor(call, protocols));
-        Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
+        return admit(
+                call,
+                request.groupId(),
+                profile,
+                request.protocolType(),
+                (stored, line) -> stored.join(profile, request.protocolType(), line, isNew),
+                error -> Member.joinRefusal(request.memberId(), error));
+    }
+
+    /** Lets a consumer go on to take partitions, as of a line that is drawn now, unless its group must first be told of a loss. */
+    static <R> CompletableFuture<R> admit(
+            Call<?> call,
+            String group,
+            Profile profile,
+            String type,
+            BiFunction<StoredGroup, StampBarrier, CompletableFuture<R>> goOn,
+            Function<Errors, R> refuse) {
         CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
-        CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
+        CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(group));
         return KafkaErrors.orElse(
                 line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
-                        request.groupId(),
-                        stored -> tellOfLoss(call, stored, profile, drawn, now)
+                        group,
+                        stored -> tellOfLoss(call, stored, profile, type, drawn, now)
                                 .thenCompose(error -> error == Errors.NONE
-                                        ? stored.join(profile, request.protocolType(), drawn, isNew)
+                                        ? goOn.apply(stored, drawn)
                                         : completedFuture(refuse.apply(error))),
                         refuse))),
                 why -> {
                     if (!why.isRetryable()) {
-                        call.complain("cannot use group '" + request.groupId() + "': " + why.getMessage());
+                        call.complain("cannot use group '" + group + "': " + why.getMessage());
                     }
                     return refuse.apply(KafkaErrors.ofGroup(why));
                 });
@@ -114,32 +160,32 @@ final class MembershipRequests {
      * refused until its group has been told. A kafka-go program that waits in a commit meanwhile sees only the error of that.
      */
     private static CompletableFuture<Errors> tellOfLoss(
-            Call<JoinGroupRequestData> call,
-            StoredGroup stored,
-            Profile profile,
-            StampBarrier line,
-            GroupTicket ticket) {
+            Call<?> call, StoredGroup stored, Profile profile, String type, StampBarrier line, GroupTicket ticket) {
         KafkaConnection connection = call.connection();
         connection.refusesCommits = false;
         if (!ticket.hasNews()) {
             return completedFuture(Errors.NONE);
         }
-        var news = new LossNotices.News(call.caller().owner, call.request().groupId(), ticket.news());
+        var news = new LossNotices.News(call.caller().owner, stored.name, ticket.news());
         if (call.broker().lossNotices.hasArrived(news, connection)) {
             connection.refusesCommits = profile.isKafkaGo();
             return stored.onTold().thenApply(noted -> Errors.NONE);
         }
-        call.complain("is told that group '" + call.request().groupId()
+        call.report("is told that group '" + stored.name
                 + "' may have processed records which a restore or a forced recovery gave up. A later join is accepted."
                 + (stored.exists()
                         ? ""
                         : " If the group is new, run 'braid group accept-new', and then drop the group."));
         if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
-            stored.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
+            stored.doubt(profile, type, line, ticket.lostAfter());
         }
         return stored.settle().thenCompose(written -> call.awaited()).thenApply(waits -> {
             call.broker().lossNotices.onRefused(news, connection, profile.isKafkaGo());
-            return Errors.TOPIC_AUTHORIZATION_FAILED;
+            // Members of the consumer protocol are known to report this code and join again, and get the cause in
+            // words.
+            return call.request() instanceof JoinGroupRequestData
+                    ? KafkaErrors.ofGoneRecords(call)
+                    : Errors.TOPIC_AUTHORIZATION_FAILED;
         });
     }
 

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -7,6 +9,8 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Table;
 import braid.protocol.Deadlines;
 import braid.protocol.KafkaProtocol;
@@ -17,16 +21,17 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.LeaderTime;
 import braid.server.FrontendContext;
 import braid.server.WriteScope;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Takes the batches of all idempotent producers to their intakes, in one request for each turn of the loop.
+ * Takes the batches of all idempotent producers to their intakes, in at most one request for each turn of the loop.
  * An intake makes its rounds on the tick, so to wait for one here as well would only add to the wait.
  *
  * <p>Under load it makes producers wait, and never refuses. A refusal puts every later batch out of
@@ -41,8 +46,20 @@ final class Outbox {
     /** As much as an intake's open rounds hold, and the next. */
     private static final long SENT_BYTES = 3L * KafkaProtocol.PRODUCE_BYTES;
 
+    /** A request of up to this size is sent beyond that. */
+    private static final long SMALL_BYTES = KafkaProtocol.PRODUCE_BYTES / 16;
+
+    /** A table with more than this unsaved is flooding. */
+    private static final long FLOOD_BYTES = KafkaProtocol.PRODUCE_BYTES;
+
     /** With so many requests unanswered, an intake is no quicker for more. */
-    private static final int SENT_REQUESTS = 8;
+    private static final int SENT_REQUESTS = 32;
+
+    /**
+     * Requests are this far apart for each one that is unanswered. So they grow with the load, and yet keep coming while a round is
+     * committed. If they waited for its answers, they would miss the next round too.
+     */
+    private static final long SPACING_MICROS = 100;
 
     private static final long STALL_PAUSE_MICROS = 50_000;
 
@@ -50,24 +67,29 @@ final class Outbox {
     private static final long SILENCE_MICROS = 2_500_000;
 
     /** The intake of a section, or for pinned tables that of a shard. */
-    record IntakeId(int number, boolean pinned) {
-        static IntakeId of(Feed feed, int partition) {
-            Table table = feed.tables().get(0);
-            return table.pinned()
-                    ? new IntakeId(table.shardOf(partition), true)
-                    : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
-        }
-    }
+    private record IntakeId(int number, boolean pinned) {}
 
-    private record Entry(WriteScope errand, ProducerBatch batch, CompletableFuture<Long> result) {}
+    /** The slot is that of the partition, if its table is pinned. */
+    private record Entry(WriteScope errand, long slot, ProducerBatch batch, CompletableFuture<Long> result) {}
 
     private static final class Load {
         final List<Entry> entries = new ArrayList<>();
         long bytes;
+
+        /** Whether its tables are flooding. Their batches share no request with other tables', which may pass it. */
+        boolean flooding;
+
+        long passedByBytes;
+
+        boolean mayBePassedBy(ProducerBatch batch) {
+            return flooding
+                    && passedByBytes < KafkaProtocol.PRODUCE_BYTES
+                    && entries.stream().noneMatch(entry -> entry.batch.table() == batch.table());
+        }
     }
 
     private static final class ToIntake {
-        final ArrayDeque<Load> unsent = new ArrayDeque<>();
+        final List<Load> unsent = new ArrayList<>();
 
         /** By the order in which they were sent, those that came late. They go again, before all others. */
         final TreeMap<Long, Load> late = new TreeMap<>();
@@ -83,7 +105,10 @@ final class Outbox {
         /** Until when a request that has failed still counts as owed. */
         long owedUntil = Long.MIN_VALUE;
 
+        long sentAt;
+        boolean isResting;
         boolean isWatched;
+        boolean awaitsSuccessors;
 
         ToIntake(Loop loop) {
             this.deadlines = new Deadlines(loop);
@@ -94,6 +119,12 @@ final class Outbox {
     private final Loop loop;
     private final BraidClient client;
     private final Map<IntakeId, ToIntake> queues = new LinkedHashMap<>();
+
+    /** The shards that have ended and still have a queue, oldest first. */
+    private final List<ShardRange> ended = new ArrayList<>();
+
+    private ShardMap shards = ShardMap.NONE;
+    private final Map<Integer, Long> unsavedByTable = new HashMap<>();
     private long unsavedBytes;
     private boolean pausing;
 
@@ -104,20 +135,94 @@ final class Outbox {
     }
 
     /** Returns the batch's offset, or {@link Outcome#NO_OFFSET}. */
-    CompletableFuture<Long> add(WriteScope errand, IntakeId intake, ProducerBatch batch) {
-        ArrayDeque<Load> unsent = queues.computeIfAbsent(intake, key -> new ToIntake(loop)).unsent;
-        if (unsent.isEmpty()) {
+    CompletableFuture<Long> add(WriteScope errand, Feed feed, ProducerBatch batch) {
+        Table table = feed.tables().get(0);
+        Entry entry =
+                new Entry(errand, table.pinned() ? table.slotOf(batch.stream()) : 0, batch, new CompletableFuture<>());
+        int section = table.pinned() || KafkaProtocol.usesFirstIntake(batch.producer())
+                ? 0
+                : feed.homes().get(batch.stream()) / KafkaProtocol.sectionSize(feed.shards());
+        enqueue(table.pinned() ? pinnedIntakeOf(entry.slot) : new IntakeId(section, false), entry);
+        unsavedBytes += batch.weight();
+        unsavedByTable.merge(batch.table(), batch.weight(), Long::sum);
+        return entry.result.whenComplete((offset, failure) -> unsavedByTable.computeIfPresent(
+                batch.table(), (id, bytes) -> bytes == batch.weight() ? null : bytes - batch.weight()));
+    }
+
+    /** A batch queues behind those that an ended shard has yet to answer, or it would come out of turn. */
+    private IntakeId pinnedIntakeOf(long slot) {
+        noteMoves();
+        return new IntakeId(
+                ended.stream()
+                        .filter(range -> range.contains(slot))
+                        .findFirst()
+                        .map(ShardRange::shard)
+                        .orElse(shards.now().shardAt(slot)),
+                true);
+    }
+
+    private void noteMoves() {
+        ShardMap before = shards;
+        shards = context.shardMap();
+        if (before.now() != shards.now()) {
+            queues.keySet().stream()
+                    .filter(intake -> intake.pinned && before.isOpen(intake.number) && !shards.isOpen(intake.number))
+                    .forEach(intake -> ended.add(requireNonNull(before.range(intake.number))));
             loop.execute(this::flush);
         }
-        if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
-            unsent.add(new Load());
+    }
+
+    /** Passes on what waits for the ended shards that owe no answer. */
+    private void followMoves() {
+        noteMoves();
+        for (ShardRange range : List.copyOf(ended)) {
+            IntakeId intake = new IntakeId(range.shard(), true);
+            ToIntake queue = queues.computeIfAbsent(intake, key -> new ToIntake(loop));
+            if (queue.sent.isEmpty()) {
+                ended.remove(range);
+                queues.remove(intake);
+                Stream.concat(queue.late.values().stream(), queue.unsent.stream())
+                        .flatMap(load -> load.entries.stream())
+                        .forEach(entry -> enqueue(pinnedIntakeOf(entry.slot), entry));
+            }
         }
-        Load load = unsent.getLast();
-        CompletableFuture<Long> result = new CompletableFuture<>();
-        load.entries.add(new Entry(errand, batch, result));
+    }
+
+    private void onMoved(IntakeId intake, ToIntake queue, long place, Load load) {
+        queue.late.put(place, load);
+        queue.awaitsSuccessors = true;
+        queue.owingSince = loop.nowMicros();
+        queue.owedUntil = Long.MIN_VALUE;
+        load.entries.forEach(entry -> entry.errand.onAnswered());
+        Futures.whenDone(
+                loop,
+                context.shardsAfter(intake.number),
+                map -> {
+                    queue.awaitsSuccessors = false;
+                    flush();
+                },
+                loop::fail);
+    }
+
+    private void enqueue(IntakeId intake, Entry entry) {
+        ProducerBatch batch = entry.batch;
+        List<Load> unsent = queues.computeIfAbsent(intake, key -> new ToIntake(loop)).unsent;
+        boolean flooding = unsavedByTable.getOrDefault(batch.table(), 0L) + batch.weight() > FLOOD_BYTES;
+        int place = unsent.size();
+        while (!flooding && place > 0 && unsent.get(place - 1).mayBePassedBy(batch)) {
+            unsent.get(--place).passedByBytes += batch.weight();
+        }
+        Load load = place == 0 ? null : unsent.get(place - 1);
+        if (load == null) {
+            loop.execute(this::flush);
+        }
+        if (load == null || load.flooding != flooding || load.bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
+            load = new Load();
+            load.flooding = flooding;
+            unsent.add(place, load);
+        }
+        load.entries.add(entry);
         load.bytes += batch.weight();
-        unsavedBytes += batch.weight();
-        return result;
     }
 
     /** Returns whether each producer should wait for its answers before more is taken from it. */
@@ -126,22 +231,26 @@ final class Outbox {
     }
 
     private void flush() {
+        followMoves();
         queues.forEach((intake, queue) -> {
             if (queue.sent.isEmpty()) {
-                queue.late.descendingMap().values().forEach(queue.unsent::addFirst);
+                queue.unsent.addAll(0, queue.late.values());
                 queue.late.clear();
             }
             while (!pausing
+                    && !queue.awaitsSuccessors
                     && queue.late.isEmpty()
                     && !queue.unsent.isEmpty()
                     && queue.sent.size() < (isSilent(intake, queue) ? 1 : SENT_REQUESTS)
-                    && queue.sentBytes + queue.unsent.peek().bytes <= SENT_BYTES) {
+                    && (queue.unsent.get(0).bytes <= SMALL_BYTES
+                            || queue.sentBytes + queue.unsent.get(0).bytes <= SENT_BYTES)
+                    && !mustRest(queue)) {
                 // The deadline is fixed first, so that a pause in between is noticed.
                 LeaderTime deadline = queue.deadlines.next();
                 if (context.isWaking()) {
                     pause();
                 } else {
-                    send(intake, queue, withoutWithdrawn(queue.unsent.remove()), deadline);
+                    send(intake, queue, withoutWithdrawn(queue.unsent.remove(0)), deadline);
                 }
             }
             if (isSilent(intake, queue)) {
@@ -150,6 +259,22 @@ final class Outbox {
                 watch(queue);
             }
         });
+    }
+
+    /** Returns whether it is too soon for the next request, and if so flushes again when it is time. A full one goes at once. */
+    private boolean mustRest(ToIntake queue) {
+        long micros = queue.sentAt + queue.sent.size() * SPACING_MICROS - loop.nowMicros();
+        if (queue.sent.isEmpty() || micros <= 0 || queue.unsent.size() > 1) {
+            return false;
+        }
+        if (!queue.isResting) {
+            queue.isResting = true;
+            loop.schedule(micros, () -> {
+                queue.isResting = false;
+                flush();
+            });
+        }
+        return true;
     }
 
     private boolean isSilent(IntakeId intake, ToIntake queue) {
@@ -212,6 +337,7 @@ final class Outbox {
         }
         long place = queue.loads++;
         long sentAt = loop.nowMicros();
+        queue.sentAt = sentAt;
         queue.sentBytes += load.bytes;
         if (queue.sent.isEmpty() && sentAt > queue.owedUntil) {
             queue.owingSince = sentAt;
@@ -242,6 +368,10 @@ final class Outbox {
                     load.entries.forEach(entry -> entry.errand.onAnswered());
                 },
                 refusal -> {
+                    if (refusal.code() == ErrorCode.MOVED) {
+                        onMoved(intake, queue, place, load);
+                        return;
+                    }
                     unsavedBytes -= load.bytes;
                     load.entries.forEach(entry -> entry.result.completeExceptionally(refusal));
                 });

@@ -37,7 +37,14 @@ final class Partition {
     private final List<CacheFiller> fillers = new ArrayList<>();
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
+    private final Set<FetchSession.Entry> quiet = new LinkedHashSet<>();
+
+    /** The last of the chunks, which is all that most fetches want. */
+    private @Nullable Chunk newest;
+
     private long end;
+    private long deleted;
+    private boolean resetsOnExpiry;
 
     Partition(BatchCache cache, Claim claim) {
         this.cache = cache;
@@ -57,12 +64,34 @@ final class Partition {
         return numbering.positionOf(offset) <= end;
     }
 
+    boolean isCompacted() {
+        return cache.broker.context.isCompacted(feed) && numbering.gaps().isEmpty();
+    }
+
     boolean isNearItsEnd(long position) {
         return end - position <= CacheFiller.NEAR_CHANGES;
     }
 
     void onEnd(long position) {
         end = Math.max(end, position);
+    }
+
+    /** Returns the position below which records are deleted, as far as this node has heard. */
+    long deleted() {
+        return deleted;
+    }
+
+    boolean resetsOnExpiry() {
+        return resetsOnExpiry;
+    }
+
+    /** Takes a claim that has just been granted. */
+    void onClaimed(Offset end) {
+        resetsOnExpiry = end.resets();
+    }
+
+    void onDeleted(long position) {
+        deleted = Math.max(deleted, position);
     }
 
     /** The refusal makes each consumer claim anew, and so have its offset checked. */
@@ -75,14 +104,19 @@ final class Partition {
     CompletableFuture<Offset> find(Goal goal, long given) {
         return cache.broker.own.offset(feed, stream, goal, given).thenApply(found -> {
             requireRecoveries(found.recoveries());
+            if (!found.gaps().equals(numbering.gaps())) {
+                throw new BraidException(ErrorCode.UNAVAILABLE, "The gaps among the offsets have changed.");
+            }
+            onDeleted(found.deleted());
+            resetsOnExpiry = found.resets();
             return found;
         });
     }
 
-    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, long position) {
+    FetchPosition onAsked(Fetch fetch, KafkaConnection consumer, long position, boolean wasPassedOver) {
         waiting.add(fetch);
         FetchPosition place = places.computeIfAbsent(consumer, absent -> new FetchPosition(this));
-        place.onAsked(position);
+        place.onAsked(position, wasPassedOver);
         return place;
     }
 
@@ -91,11 +125,21 @@ final class Partition {
         places.put(consumer, place);
     }
 
+    void addQuiet(FetchSession.Entry entry) {
+        quiet.add(entry);
+    }
+
+    void removeQuiet(FetchSession.Entry entry) {
+        quiet.remove(entry);
+    }
+
     void onMore(long bytes) {
+        wakeQuiet();
         waiting.forEach(fetch -> fetch.onMore(bytes));
     }
 
     void wake() {
+        wakeQuiet();
         waiting.forEach(cache::wakeSoon);
     }
 
@@ -104,6 +148,12 @@ final class Partition {
      * are only counted, unless {@code encodes}: the longer they gather, the fewer batches every consumer must handle.
      */
     void read(long from, Chunks into, boolean encodes) {
+        if (from < deleted) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Offset %d was removed by DeleteRecords; the oldest kept is %d."
+                            .formatted(numbering.offsetAt(from), numbering.offsetAt(deleted)));
+        }
         for (long position = from; ; ) {
             Chunk next = chunkAfter(position);
             if (next == null || position < next.start()) {
@@ -122,18 +172,23 @@ final class Partition {
     /** Returns the first batch that ends after a position. */
     @Nullable
     Chunk chunkAfter(long position) {
+        if (newest != null && position >= newest.start()) {
+            return position < newest.end() ? newest : null;
+        }
         Map.Entry<Long, Chunk> next = chunks.higherEntry(position);
         return next == null ? null : next.getValue();
     }
 
     void add(Chunk chunk) {
         chunks.put(chunk.end(), chunk);
+        newest = newest == null || chunk.end() > newest.end() ? chunk : newest;
         onEnd(chunk.end());
         cache.onEncoded(chunk);
     }
 
     void drop(Chunk chunk) {
         chunks.remove(chunk.end());
+        newest = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
         cache.release(chunk);
     }
 
@@ -154,7 +209,8 @@ final class Partition {
                 behind++;
             }
             double changes = behind == 0 ? Double.POSITIVE_INFINITY : chunk.start() - consumers[behind - 1];
-            into.add(new BatchCache.Ranked(this, chunk, changes * chunk.size() / (chunk.end() - chunk.start())));
+            into.add(new BatchCache.Ranked(
+                    this, chunk, changes * Math.max(1, chunk.size()) / (chunk.end() - chunk.start())));
         }
     }
 
@@ -163,9 +219,18 @@ final class Partition {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet()
                 .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
-        fillers.stream().filter(CacheFiller::isUnused).toList().forEach(CacheFiller::close);
+        fillers.stream()
+                .filter(filler -> filler.isUnused() || filler.mayGoStale())
+                .toList()
+                .forEach(CacheFiller::close);
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
+    }
+
+    private void wakeQuiet() {
+        if (!quiet.isEmpty()) {
+            List.copyOf(quiet).forEach(FetchSession.Entry::wake);
+        }
     }
 
     private @Nullable CacheFiller fillerFor(long position) {

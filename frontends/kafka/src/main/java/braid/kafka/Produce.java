@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.real.AdmissionQueue;
 import braid.kafka.Decoder.Decoded;
 import braid.kafka.KeyOrder.Sent;
 import braid.link.Futures;
@@ -13,8 +14,11 @@ import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.server.Assurance;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +28,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -38,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class Produce {
     private static final long FAR_BELOW_ZERO = Long.MIN_VALUE / 2;
 
-    private static final long MEMORY_PAUSE_MICROS = 20_000;
+    private static final int MAX_RECORD_ERRORS = 100;
 
     /** A producer must get its answer before it hangs up, or it would send again what is saved in part. */
     private static final long MAX_PATIENCE_MILLIS = 15_000;
@@ -50,6 +55,9 @@ final class Produce {
     private final ProduceResponseData reply = new ProduceResponseData();
     private final List<CompletableFuture<Void>> outcomes = new ArrayList<>();
 
+    /** The records for which a batch was refused, so that its producer can tell them from the others. */
+    private final IdentityHashMap<PartitionProduceData, BitSet> keyless = new IdentityHashMap<>(0);
+
     private Produce(Call<ProduceRequestData> call) {
         this.call = call;
     }
@@ -57,8 +65,8 @@ final class Produce {
     static CompletableFuture<InitProducerIdResponseData> newProducer(Call<InitProducerIdRequestData> call) {
         InitProducerIdResponseData reply = new InitProducerIdResponseData();
         if (call.request().transactionalId() != null) {
-            call.complain("has a transactional.id, and Braid has no transactions.");
-            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+            return completedFuture(
+                    reply.setErrorCode(MissingFeatures.refuseTransactions(call).code()));
         }
         return KafkaErrors.orElse(
                 call.caller().client.call(new NewProducer()).thenApply(made -> reply.setProducerId(made.id())),
@@ -69,11 +77,7 @@ final class Produce {
 
     static CompletableFuture<ProduceResponseData> start(Call<ProduceRequestData> call) {
         call.requireFew(call.request().topicData(), TopicProduceData::partitionData);
-        String first = call.request().topicData().stream()
-                .findFirst()
-                .map(TopicProduceData::name)
-                .orElse("");
-        call.connection().onWrite(first, call.request().acks() != 0);
+        call.connection().onWrite(call.request().acks() != 0);
         Produce production = new Produce(call);
         CompletableFuture<Void> handedOver = completedFuture(null);
         for (TopicProduceData topic : call.request().topicData()) {
@@ -110,6 +114,9 @@ final class Produce {
             CompletableFuture<Void> previous) {
         Function<BraidException, Void> refuse = why -> {
             refuse(topic, answer, why);
+            keyless.getOrDefault(data, new BitSet()).stream()
+                    .limit(MAX_RECORD_ERRORS)
+                    .forEach(index -> answer.recordErrors().add(new BatchIndexAndErrorMessage().setBatchIndex(index)));
             return null;
         };
         Assurance assurance = new Assurance(call.broker().context);
@@ -140,6 +147,7 @@ final class Produce {
             try {
                 obstacle = trySave(table, data, assurance, onStarted);
             } catch (BraidException refusal) {
+                call.connection().batchMemory.cancel();
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
                 return Broker.pause(call.broker().loop, 0)
                         .thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
@@ -157,15 +165,37 @@ final class Produce {
         if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
         }
-        if (broker.budget.isExhausted()) {
-            return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
+        BatchMemory memory = call.connection().batchMemory;
+        int packedBytes = data.records() == null ? 0 : data.records().sizeInBytes();
+        CompletableFuture<?> room = memory.reserveToUnpack(table.name(), packedBytes);
+        if (room != null) {
+            return room;
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        if (!decoded.keyless().isEmpty() && broker.context.isCompacted(table)) {
+            keyless.put(data, decoded.keyless());
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "Topic " + table.name() + " is compacted, so each record needs a key.");
+        }
+        long length = decoded.changes().length();
+        room = memory.reserveToKeep(
+                table.name(),
+                packedBytes,
+                decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count());
+        if (room != null) {
+            return room;
+        }
+        OptionalInt silent = silentShardOf(table, decoded);
+        if (silent.isPresent()) {
+            memory.cancel();
+            return call.connection().parkWhile(() -> call.caller().rooms.isSilent(silent.getAsInt()));
+        }
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();
         } else {
             CompletableFuture<?> elsewhere = call.connection().handover.admit(call);
             if (elsewhere != null) {
+                memory.cancel();
                 return elsewhere;
             }
         }
@@ -174,12 +204,11 @@ final class Produce {
             Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
             CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
             if (earlier != null) {
+                memory.cancel();
                 return earlier;
             }
         }
-        long length = decoded.changes().length();
-        long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
-        Runnable giveBack = call.connection().countWrite(bytes);
+        Runnable giveBack = memory.take();
         onStarted.accept(completedFuture(decoded)
                 .thenCompose(batch -> save(table, data.index(), batch, assurance))
                 .whenComplete((done, failure) -> {
@@ -187,6 +216,22 @@ final class Produce {
                     saved.complete(failure == null);
                 }));
         return null;
+    }
+
+    /**
+     * Returns a shard that does not answer, if the batch would join too many others that wait for such. An idempotent producer is
+     * refused in that case, and one with acks=0 loses records if it is evicted, so it is parked last.
+     */
+    private OptionalInt silentShardOf(Feed table, Decoded decoded) {
+        AdmissionQueue writes = call.broker().budget.writes();
+        return decoded.batch().hasProducerId()
+                        || !(call.request().acks() == 0 ? writes.isCloggedBySeveral() : writes.isClogged())
+                ? OptionalInt.empty()
+                : call.connection()
+                        .writes
+                        .shardsOf(table, decoded.changes())
+                        .filter(call.caller().rooms::isSilent)
+                        .findFirst();
     }
 
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
@@ -224,7 +269,7 @@ final class Produce {
                 .outbox
                 .add(
                         call.connection().errand,
-                        Outbox.IntakeId.of(table, partition),
+                        table,
                         new ProducerBatch(
                                 table.id(),
                                 partition,
@@ -249,9 +294,10 @@ final class Produce {
         }
     }
 
-    private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {
+    private void refuse(String nameOrAlias, PartitionProduceResponse answer, BraidException why) {
+        String topic = call.caller().nameOf(nameOrAlias);
         if (why.code() == ErrorCode.NOT_FOUND) {
-            call.caller().forgetTopic(topic);
+            call.caller().forgetTopic(nameOrAlias);
         }
         answer.setErrorCode(KafkaErrors.ofWriting(why, call).code())
                 .setErrorMessage(why.getMessage())

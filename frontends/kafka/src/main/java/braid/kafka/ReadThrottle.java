@@ -2,35 +2,27 @@ package braid.kafka;
 
 import braid.host.real.FrameReader;
 import braid.host.real.MemoryBudget;
+import braid.host.real.ReadTurn;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator.DelegatingHandle;
 import io.netty.channel.RecvByteBufAllocator.ExtendedHandle;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what is read from all sockets before it can start, so that a flood waits in its sockets and nobody is evicted for it.
- * Once much has been read, a large request needs a <em>turn</em>, which reserves its length until it starts. One that does not
- * keep arriving loses its turn, and is from then on a share like any other. Any thread may call.
+ * Bounds what is read from all sockets before it can start. Once that is much, a large request needs a {@link ReadTurn}. Any
+ * thread may call.
  */
 final class ReadThrottle {
-    /** This much of a request is read without a turn. So a length alone reserves nothing. */
-    private static final int FIRST_BYTES = 2 << 10;
-
-    /** A turn lasts one look longer for each so many bytes that arrive. */
-    private static final int BYTES_A_LOOK = 16 << 10;
-
-    private static final int FIRST_LOOKS = 2;
-    private static final int MOST_LOOKS = 10;
 
     private final MemoryBudget budget;
     private volatile long unstarted;
 
     /** The part of that which is whole requests. The rest may be that of clients that are slow or gone. */
     private volatile long whole;
-
-    private long reserved;
 
     ReadThrottle(MemoryBudget budget) {
         this.budget = budget;
@@ -51,61 +43,58 @@ final class ReadThrottle {
         private final FrameReader frames;
         private long bytes;
         private long wholeBytes;
-        private long turnBytes;
+
+        /** The last turn, until its request starts. */
+        private volatile @Nullable ReadTurn held;
+
         private boolean ended;
 
-        // Of the request that is arriving.
-        private boolean hasHadTurn;
-        private int credit;
+        /** The turn of the request that is arriving. */
+        private @Nullable ReadTurn turn;
 
         Lane(FrameReader frames) {
             this.frames = frames;
         }
 
         void onBytes(int count) {
-            credit = Math.min(credit + count, MOST_LOOKS * BYTES_A_LOOK);
+            if (turn != null) {
+                turn.onBytes(count);
+            }
             add(count);
         }
 
         void onWhole(int frameBytes) {
             addWhole(frameBytes);
-            hasHadTurn = false;
+            turn = null;
         }
 
         /** Returns whether the arriving request has a turn, and so is read to its end. */
         boolean isInTurn() {
-            return hasHadTurn && credit > 0;
+            return hasHadTurn() && !hasLostTurn();
         }
 
         boolean hasLostTurn() {
-            return hasHadTurn && credit <= 0;
+            return turn != null && turn.isLost();
         }
 
-        /** Returns whether the arriving request may be read on. Its connection must have no other. */
-        boolean admits(String account) {
-            if (!needsTurn()) {
-                return true;
-            }
-            synchronized (ReadThrottle.this) {
-                if (ended || reserved >= budget.limit() / (budget.hasWorkOf(account) ? 32 : 16)) {
-                    return false;
-                }
-                turnBytes += frames.declaredLength();
-                reserved += frames.declaredLength();
-            }
-            hasHadTurn = true;
-            credit = FIRST_LOOKS * BYTES_A_LOOK;
-            return true;
-        }
-
-        /** To be called at intervals during a turn. It counts looks and not time, since the node itself may stall. */
-        void look() {
-            if (isInTurn()) {
-                credit -= BYTES_A_LOOK;
-                if (credit <= 0) {
+        /** Returns whether the arriving request may be read on, and queues it if need be. Its connection must have no other. */
+        boolean admits(Supplier<ReadTurn> queue) {
+            if (needsTurn()) {
+                turn = queue.get();
+                synchronized (ReadThrottle.this) {
                     endTurn();
-                    credit = Integer.MIN_VALUE; // No request is long enough to make up for that.
+                    held = turn;
+                    if (ended) {
+                        endTurn();
+                    }
                 }
+            }
+            return turn == null || turn.hasBegun();
+        }
+
+        void look() {
+            if (turn != null) {
+                turn.look();
             }
         }
 
@@ -116,9 +105,10 @@ final class ReadThrottle {
         }
 
         void endTurn() {
-            synchronized (ReadThrottle.this) {
-                reserved -= turnBytes;
-                turnBytes = 0;
+            ReadTurn last = held;
+            if (last != null) {
+                held = null;
+                last.end();
             }
         }
 
@@ -138,11 +128,15 @@ final class ReadThrottle {
             return () -> new ShortReads((ExtendedHandle) reads.newHandle());
         }
 
+        private boolean hasHadTurn() {
+            return turn != null && turn.hasBegun();
+        }
+
         private boolean needsTurn() {
             return isFull()
-                    && !hasHadTurn
+                    && turn == null
                     && frames.declaredLength() > MemoryBudget.SMALL_BYTES
-                    && frames.arrivedBytes() >= FIRST_BYTES;
+                    && frames.arrivedBytes() >= ReadTurn.FIRST_BYTES;
         }
 
         @SuppressWarnings("NonAtomicVolatileUpdate")
@@ -179,8 +173,8 @@ final class ReadThrottle {
                     return reads.allocate(pool);
                 }
                 int length = frames.declaredLength();
-                int admitted = hasHadTurn || length <= MemoryBudget.SMALL_BYTES ? length - frames.arrivedBytes() : 0;
-                return pool.ioBuffer(Math.min(reads.guess(), Math.max(0, admitted) + FIRST_BYTES));
+                int admitted = hasHadTurn() || length <= MemoryBudget.SMALL_BYTES ? length - frames.arrivedBytes() : 0;
+                return pool.ioBuffer(Math.min(reads.guess(), Math.max(0, admitted) + ReadTurn.FIRST_BYTES));
             }
 
             @Override

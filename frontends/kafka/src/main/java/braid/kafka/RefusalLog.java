@@ -29,7 +29,7 @@ final class RefusalLog {
     }
 
     /** A complaint quotes names that the client chose. */
-    private static String asOneLine(String text) {
+    static String asOneLine(String text) {
         return text.substring(0, Math.min(text.length(), LINE_LENGTH)).replaceAll("\\p{Cc}", "?");
     }
 }

@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.Numbering;
+import braid.server.FrontendContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Finds the offset at the beginning of a partition, at its end, or at a time. */
 final class Seeks {
@@ -39,26 +41,37 @@ final class Seeks {
             Call<?> call, String topic, ListOffsetsPartition asked) {
         int stream = asked.partitionIndex();
         long time = asked.timestamp();
-        CompletableFuture<ListOffsetsPartitionResponse> answer = time < EARLIEST_TIMESTAMP
-                ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
-                : call.caller()
-                        .topic(topic, stream)
-                        .thenCompose(feed -> call.caller()
-                                .outages
-                                .either(
-                                        feed,
-                                        stream,
-                                        () -> time >= 0
-                                                ? TimeSearch.find(call, feed, stream, time)
-                                                : atEdge(call, feed, stream, time),
-                                        Outages::refusal));
-        return KafkaErrors.orElse(answer, why -> {
-                    if (!why.isRetryable()) {
-                        call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
-                    }
-                    return refusal(KafkaErrors.ofReading(why));
-                })
+        CompletableFuture<ListOffsetsPartitionResponse> answer =
+                time < ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP
+                        ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
+                        : call.caller()
+                                .topic(topic, stream)
+                                .thenCompose(feed -> call.caller()
+                                        .outages
+                                        .either(feed, stream, () -> find(call, feed, stream, time), Outages::refusal));
+        return KafkaErrors.orElse(
+                        answer,
+                        why -> refusal(
+                                why.isRetryable()
+                                        ? KafkaErrors.ofReading(why)
+                                        : call.refuseReading("cannot seek in " + topic + "-" + stream, why)))
                 .thenApply(found -> found.setPartitionIndex(stream));
+    }
+
+    /** All records are local, so none is in remote storage or on its way there. */
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+            Call<?> call, Feed feed, int stream, long time) {
+        if (time >= 0) {
+            return call.caller()
+                    .resetsOnExpiry(feed, "")
+                    .thenCompose(resets ->
+                            TimeSearch.find(call, feed, stream, resets ? Goal.KEPT_TIMESTAMP : Goal.TIMESTAMP, time));
+        } else if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
+            return TimeSearch.findGreatest(call, feed, stream);
+        } else if (time < ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+            return completedFuture(new ListOffsetsPartitionResponse());
+        }
+        return atEdge(call, feed, stream, time == LATEST_TIMESTAMP ? time : EARLIEST_TIMESTAMP);
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
@@ -67,8 +80,15 @@ final class Seeks {
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {
-                    if (which == EARLIEST_TIMESTAMP && edge.changes() > 0) {
-                        MirrorProgress.requireNoneIn(feed.name());
+                    FrontendContext context = call.broker().context;
+                    if (which == EARLIEST_TIMESTAMP
+                            && edge.changes() > 0
+                            && context.keepsValues(feed)
+                            && !context.isCompacted(feed)) {
+                        call.complain(
+                                ("begins %s without the latest values that are older than its history. For those, read from snapshot with the library,"
+                                                + " HTTP or 'braid tail', or use a topic with cleanup.policy=compact.")
+                                        .formatted(feed.name()));
                     }
                     if (edge.stranded() > 0) {
                         call.complain("cannot read %s-%d from its beginning: %s"
@@ -76,8 +96,8 @@ final class Seeks {
                         return completedFuture(edge.beginning());
                     }
                     return which == EARLIEST_TIMESTAMP
-                                    && edge.changes() == 0
-                                    && Numbering.of(edge).offsetAfter(0) > 0
+                                    && edge.changes() == edge.origin()
+                                    && Numbering.of(edge).offsetAfter(edge.origin()) > 0
                                     && !SkipGuard.isNeededFor(call)
                             ? firstOffset(call, feed, stream)
                             : completedFuture(Numbering.of(edge).offsetAt(edge.changes()));
@@ -92,7 +112,8 @@ final class Seeks {
     private static CompletableFuture<Long> firstOffset(Call<?> call, Feed feed, int stream) {
         return call.caller()
                 .offset(feed, stream, Goal.RECENT, 0)
-                .thenApply(end -> end.changes() == 0 ? 0 : Numbering.of(end).offsetAfter(0));
+                .thenApply(end ->
+                        end.changes() == end.origin() ? 0 : Numbering.of(end).offsetAfter(end.origin()));
     }
 
     private static ListOffsetsPartitionResponse refusal(Errors error) {

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Knows which shards have room for writes. It asks those that have not just taken one. */
+/** Knows which shards have room for writes, and which are silent. It asks those that have not just taken one. */
 final class ShardSpace {
     private static final long FRESH_MICROS = 250_000;
 
@@ -21,7 +21,14 @@ final class ShardSpace {
 
     private static final Room ENOUGH = new Room(null);
 
+    /** How many answers a shard owes, and since when it has given none. */
+    private static final class Owed {
+        int answers;
+        long since;
+    }
+
     private final Loop loop;
+    private final Map<Integer, Owed> owed = new HashMap<>();
     private final BraidClient client;
     private final Map<Integer, Long> freshUntil = new HashMap<>();
     private final Map<Integer, CompletableFuture<Void>> asked = new HashMap<>();
@@ -36,6 +43,23 @@ final class ShardSpace {
         return Futures.all(shards.stream().map(shard -> require(table, shard)).toList());
     }
 
+    /** Notes that a shard owes an answer. */
+    <T> CompletableFuture<T> awaiting(int shard, CompletableFuture<T> answer) {
+        Owed debt = owed.computeIfAbsent(shard, first -> new Owed());
+        debt.since = debt.answers++ == 0 ? loop.nowMicros() : debt.since;
+        return answer.whenComplete((value, failure) -> {
+            debt.since = failure == null ? loop.nowMicros() : debt.since;
+            if (--debt.answers == 0) {
+                owed.remove(shard);
+            }
+        });
+    }
+
+    boolean isSilent(int shard) {
+        Owed debt = owed.get(shard);
+        return debt != null && loop.nowMicros() - debt.since >= PATIENCE_MICROS;
+    }
+
     void onAnswer(int shard, boolean hasRoom) {
         freshUntil.put(shard, hasRoom ? loop.nowMicros() + FRESH_MICROS : Long.MIN_VALUE);
     }
@@ -46,7 +70,8 @@ final class ShardSpace {
         }
         CompletableFuture<Void> answer = asked.get(shard);
         if (answer == null || answer.isDone()) {
-            answer = Futures.within(loop, PATIENCE_MICROS, client.call(new CheckRoom(table, shard)), ENOUGH)
+            answer = Futures.within(
+                            loop, PATIENCE_MICROS, awaiting(shard, client.call(new CheckRoom(table, shard))), ENOUGH)
                     .thenAccept(room -> {
                         onAnswer(shard, room.refusal() == null);
                         if (room.refusal() != null) {

@@ -6,13 +6,14 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Position;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Stops the members of a group that would skip records by themselves. sarama and kafka-go compare their offset with a
@@ -32,9 +33,7 @@ final class SkipGuard {
     static boolean isNeededFor(Call<?> call) {
         return !call.isFromJava()
                 && !call.isFromLibrdkafka()
-                && Stream.of("kgo", "kafkajs", "kafka-python", "aiokafka")
-                        .noneMatch(name -> call.connection().software.equals(name)
-                                || call.head().clientId().startsWith(name));
+                && !call.isFromAny("kgo", "kafkajs", "kafka-python", "aiokafka");
     }
 
     /** Under a {@code clientId} of the program's own, kafkajs is still known by the name of its assignor. */
@@ -67,11 +66,20 @@ final class SkipGuard {
                 () -> completedFuture(offset));
     }
 
-    /** Returns whether any of a group's offsets can no longer be read from, and logs why. Fails if that is not known. */
-    static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, List<KafkaOffset> offsets) {
+    /**
+     * Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known.
+     *
+     * @param goal {@link Goal#GIVEN_EARLIEST}, or its cheaper form where a later check makes up for a miss
+     */
+    static CompletableFuture<Boolean> isAnyGone(
+            Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
         return Futures.all(offsets.stream()
-                        .map(offset ->
-                                KafkaErrors.orElse(requireKept(call, offset).thenApply(kept -> false), why -> {
+                        .map(offset -> KafkaErrors.orElse(
+                                requireKept(call, joined, offset, goal)
+                                        .thenApply(kept -> false)
+                                        .exceptionallyCompose(
+                                                failure -> unlessItMaySkip(call, group, offset.feed(), failure)),
+                                why -> {
                                     if (why.isRetryable()) {
                                         throw why;
                                     }
@@ -83,17 +91,15 @@ final class SkipGuard {
 
     /** Returns whether a refusal means that an offset cannot be read from, and if so logs it. */
     static boolean reportIfGone(Call<?> call, String group, String topic, int partition, BraidException why) {
-        boolean isGone = why.code() == ErrorCode.CURSOR_EXPIRED
-                || why.code() == ErrorCode.CURSOR_UNSAFE
-                || why.code() == ErrorCode.CURSOR_FOREIGN;
+        boolean isGone = KafkaErrors.isGone(why);
         if (isGone) {
-            call.complain("cannot resume %s-%d: %s Stop the group's members, and move it with 'braid group seek %s'."
+            call.report("cannot resume %s-%d: %s Stop the group's members, and move it with 'braid group seek %s'."
                     .formatted(topic, partition, why.getMessage(), group));
         }
         return isGone;
     }
 
-    private static CompletableFuture<Long> requireKept(Call<?> call, KafkaOffset stored) {
+    private static CompletableFuture<Long> requireKept(Call<?> call, JoinPoint joined, KafkaOffset stored, Goal goal) {
         Caller caller = call.caller();
         int partition = stored.stream();
         return caller.topic(stored.feed(), partition)
@@ -102,9 +108,26 @@ final class SkipGuard {
                         : caller.outages.either(
                                 feed,
                                 partition,
-                                () -> caller.offset(feed, partition, Goal.GIVEN_EARLIEST, readerOf(call))
+                                () -> caller.client
+                                        .call(new FindOffset(
+                                                feed.id(),
+                                                partition,
+                                                goal,
+                                                readerOf(call),
+                                                Position.endOf(joined.stampBefore())))
                                         .thenApply(first -> requireNotBefore(first, stored.offset())),
                                 Outages::refusal));
+    }
+
+    private static CompletableFuture<Boolean> unlessItMaySkip(
+            Call<?> call, String group, String topic, Throwable failure) {
+        return Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                ? call.caller()
+                        .topic(topic)
+                        .thenCompose(feed -> call.caller().resetsOnExpiry(feed, group))
+                        .thenCompose(
+                                resets -> resets ? completedFuture(false) : CompletableFuture.failedFuture(failure))
+                : CompletableFuture.failedFuture(failure);
     }
 
     private static long requireNotBefore(Offset first, long offset) {

@@ -207,8 +207,8 @@ record StartOffsets(
 
     /** Records that seem older than the group may then be newer. */
     private boolean isUnsure(int partition, Past past) {
-        return past.since.isUnsureIn(
-                feed.partitionsOf(partition, feed.layouts().get(0)).keySet());
+        return past.since.isUnsureIn(feed.partitionsOf(partition, feed.topicLayout(), caller.context.shardMap())
+                .keySet());
     }
 
     private boolean resumes(Past past, boolean hasNews) {

@@ -13,6 +13,7 @@ import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaChecks.StampBarrier;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -49,7 +50,7 @@ final class StoredGroup {
     private final Loop loop;
     private final BraidClient client;
     private final Caller own;
-    private final String name;
+    final String name;
     private final GroupTicket ticket;
     private final MemoryBudget.Share memory;
     private final Queue<Map.Entry<String, Integer>> unwatched = new ArrayDeque<>();
@@ -174,20 +175,21 @@ final class StoredGroup {
         List<KafkaOffset> own = group.partitionsOf(member).stream()
                 .flatMap(each -> offsetIn(new TopicPartition(each.feed(), each.stream())).stream())
                 .toList();
-        var unused = rebalanceIfAnyIsGone(call, own);
+        var unused = rebalanceIfAnyIsGone(call, member, own, Goal.RECENT_GIVEN_EARLIEST);
     }
 
     /** Returns whether a guarded member would commit past records that are gone. A step of one passes none. */
     CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
         return group.guarded(memberId)
-                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream())))
-                .filter(last -> next.offset() - last.offset() > 1)
-                .map(last -> rebalanceIfAnyIsGone(call, List.of(last)))
+                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream()))
+                        .filter(last -> next.offset() - last.offset() > 1)
+                        .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
-    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(Call<?> call, List<KafkaOffset> stored) {
-        return SkipGuard.isAnyGone(call, name, stored).thenApply(isGone -> {
+    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(
+            Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
+        return SkipGuard.isAnyGone(call, name, member.joined, stored, goal).thenApply(isGone -> {
             if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
                 group.rebalance();
             }

@@ -8,14 +8,15 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Right.Level;
-import braid.protocol.KafkaProtocol.FindBrokers;
+import braid.model.TopicPolicy;
+import braid.protocol.CompactedProtocol.ReadPolicy;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code kafka-topics} and Kafka Connect need. Creating a topic creates a pinned table. */
 final class TopicAdmin {
@@ -37,7 +39,7 @@ final class TopicAdmin {
 
     static CompletableFuture<CreateTopicsResponseData> create(Call<CreateTopicsRequestData> call) {
         call.requireFew(call.request().topics());
-        return settings(call)
+        return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().topics().stream()
                         .map(topic -> create(call, topic, settings))
                         .toList()))
@@ -50,9 +52,9 @@ final class TopicAdmin {
 
     static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
-        return settings(call)
+        return TopicSettings.of(call)
                 .thenCompose(settings -> Futures.all(call.request().resources().stream()
-                        .map(resource -> describe(call.caller(), resource, settings))
+                        .map(resource -> describe(call, resource, settings))
                         .toList()))
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
@@ -62,10 +64,6 @@ final class TopicAdmin {
         return completedFuture(new DescribeAclsResponseData()
                 .setErrorCode(Errors.SECURITY_DISABLED.code())
                 .setErrorMessage("Braid has no ACLs. Rights belong to tokens; see 'braid token list'."));
-    }
-
-    private static CompletableFuture<TopicSettings> settings(Call<?> call) {
-        return call.caller().client.call(new FindBrokers(call.client())).thenApply(TopicSettings::new);
     }
 
     private static CompletableFuture<CreatableTopicResult> create(
@@ -87,41 +85,45 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_REPLICATION_FACTOR.code())
                     .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
         }
-        for (CreatableTopicConfig setting : topic.configs()) {
-            Optional<String> refusal = settings.refusalOf(topic.name(), setting.name(), setting.value());
-            if (refusal.isPresent()) {
-                return completedFuture(
-                        result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(refusal.get()));
-            }
-        }
+
         if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
         int partitions = topic.numPartitions() == -1 ? settings.defaultPartitions : topic.numPartitions();
+        Map<String, @Nullable String> given = new TreeMap<>();
+        topic.configs().forEach(setting -> given.put(setting.name(), setting.value()));
+        TopicPolicy policy;
+        try {
+            policy = settings.changed(topic.name(), partitions, TopicPolicy.DEFAULT, given);
+        } catch (BraidException why) {
+            return completedFuture(
+                    result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(why.getMessage()));
+        }
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
                 ? checkCreatable(call, result)
                         .thenApply(checked -> checked.errorCode() == Errors.NONE.code()
-                                ? accepted(checked, partitions, settings)
+                                ? accepted(checked, partitions, settings, policy)
                                 : checked)
                 : call.caller()
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .createPinnedTable(topic.name(), partitions)
-                        .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
+                        .createTopic(topic.name(), partitions, policy)
+                        .thenApply(feed -> accepted(
+                                result.setTopicId(TopicIds.of(feed)), Topics.partitionsOf(feed), settings, policy));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
     }
 
-    private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {
+    private static CreatableTopicResult accepted(
+            CreatableTopicResult result, int partitions, TopicSettings settings, TopicPolicy policy) {
         return result.setNumPartitions(partitions)
                 .setReplicationFactor((short) settings.copies)
-                .setConfigs(settings.of(result.name()).entrySet().stream()
+                .setConfigs(settings.of(policy, partitions).entrySet().stream()
                         .map(setting -> new CreatableTopicConfigs()
                                 .setName(setting.getKey())
                                 .setValue(setting.getValue())
-                                .setReadOnly(true)
-                                .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                                .setConfigSource(sourceOf(setting.getKey(), policy)))
                         .toList());
     }
 
@@ -147,33 +149,45 @@ final class TopicAdmin {
     }
 
     private static CompletableFuture<DescribeConfigsResult> describe(
-            Caller caller, DescribeConfigsResource resource, TopicSettings settings) {
+            Call<?> call, DescribeConfigsResource resource, TopicSettings settings) {
+        Caller caller = call.caller();
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setErrorMessage(null)
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
+        if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
+            return completedFuture(BrokerSettings.describe(call.broker().context, resource, settings, result));
+        }
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(result);
         }
         return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
-                        .thenApply(feed -> result.setConfigs(entriesOf(resource, settings))),
+                        .thenCompose(feed -> caller.client
+                                .call(new ReadPolicy(feed.id()))
+                                .thenApply(own -> result.setConfigs(entriesOf(
+                                        resource,
+                                        settings.of(own.policy(), Topics.partitionsOf(feed)),
+                                        own.policy())))),
                 why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(why.getMessage()));
     }
 
-    /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */
+    /** Only what a client has given counts as the topic's own, so that MirrorMaker imposes nothing else on its copy. */
+    private static byte sourceOf(String setting, TopicPolicy policy) {
+        return (policy.valueOf(setting).isPresent() ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id();
+    }
+
     private static List<DescribeConfigsResourceResult> entriesOf(
-            DescribeConfigsResource topic, TopicSettings settings) {
+            DescribeConfigsResource topic, Map<String, String> settings, TopicPolicy policy) {
         List<String> asked = topic.configurationKeys();
-        return settings.of(topic.resourceName()).entrySet().stream()
+        return settings.entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()
                         .setConfigType(TopicSettings.typeOf(setting.getKey()).id())
                         .setDocumentation(null)
                         .setName(setting.getKey())
                         .setValue(setting.getValue())
-                        .setReadOnly(true)
-                        .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                        .setConfigSource(sourceOf(setting.getKey(), policy)))
                 .toList();
     }
 }

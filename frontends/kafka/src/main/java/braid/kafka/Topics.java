@@ -7,18 +7,20 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.protocol.KafkaProtocol.ShardCopies;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Says which topics there are, and who serves their partitions. */
 final class Topics {
@@ -29,18 +31,38 @@ final class Topics {
     }
 
     static int partitionsOf(Feed feed) {
-        return feed.layouts().get(0).streams();
+        return feed.topicLayout().streams();
     }
 
+    /**
+     * If the node cannot say, the connection is closed, so that the client asks another. But librdkafka gives a request up after a few of those,
+     * and its consumer then waits for minutes before it joins its group. So it is told to ask again.
+     */
     static CompletableFuture<MetadataResponseData> metadata(Call<MetadataRequestData> call) {
+        List<MetadataRequestTopic> asked = call.request().topics();
+        if (!call.isFromLibrdkafka() || asked == null || asked.isEmpty()) {
+            return describeCluster(call);
+        }
+        return KafkaErrors.orElse(describeCluster(call), why -> {
+            if (!why.isRetryable()) {
+                throw why;
+            }
+            MetadataResponseData reply = new MetadataResponseData();
+            asked.forEach(topic -> reply.topics()
+                    .add(new MetadataResponseTopic()
+                            .setName(topic.name())
+                            .setTopicId(topic.topicId())
+                            .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())));
+            return reply;
+        });
+    }
+
+    private static CompletableFuture<MetadataResponseData> describeCluster(Call<MetadataRequestData> call) {
         return call.caller().client.call(new FindBrokers(call.client())).thenCompose(brokers -> {
             MetadataResponseData reply = new MetadataResponseData()
-                    .setClusterId(Long.toHexString(brokers.cluster()))
+                    .setClusterId(ClusterInfo.idOf(brokers.cluster()))
                     .setControllerId(brokers.bySection().get(0).node());
-            Set<KafkaProtocol.Broker> serving = new LinkedHashSet<>(brokers.bySection());
-            serving.add(brokers.leader());
-            serving.addAll(brokers.serving());
-            for (KafkaProtocol.Broker broker : serving) {
+            for (KafkaProtocol.Broker broker : ClusterInfo.servingIn(brokers)) {
                 Address address = Address.parse(broker.address());
                 reply.brokers()
                         .add(new MetadataResponseBroker()
@@ -67,7 +89,7 @@ final class Topics {
         });
     }
 
-    /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
+    /** Asking for a topic never creates it: consumers with a misspelt name ask too. */
     private static CompletableFuture<List<MetadataResponseTopic>> topics(
             Call<MetadataRequestData> call, Function<Feed, MetadataResponseTopic> describe) {
         List<MetadataRequestTopic> asked = call.request().topics();
@@ -81,24 +103,32 @@ final class Topics {
         }
         call.requireFew(asked);
         return Futures.all(asked.stream()
-                .map(MetadataRequestTopic::name)
+                .map(topic -> topic.topicId().equals(Uuid.ZERO_UUID) && topic.name() != null
+                        ? topic.name()
+                        : TopicIds.aliasOf(topic.topicId()))
                 .distinct()
-                .map(name -> topic(call.caller(), name, describe))
+                .map(name -> topic(call, name, describe))
                 .toList());
     }
 
     private static CompletableFuture<MetadataResponseTopic> topic(
-            Caller caller, String name, Function<Feed, MetadataResponseTopic> describe) {
-        return KafkaErrors.orElse(
-                caller.currentTopic(name).thenApply(describe),
-                why -> new MetadataResponseTopic()
-                        .setName(name)
-                        .setErrorCode(KafkaErrors.ofTopic(why).code()));
+            Call<?> call, String name, Function<Feed, MetadataResponseTopic> describe) {
+        return KafkaErrors.orElse(call.caller().currentTopic(name).thenApply(describe), why -> {
+            Uuid id = TopicIds.idIn(name);
+            short error = (id == null && !Topic.isValid(name)
+                            ? Errors.INVALID_TOPIC_EXCEPTION
+                            : KafkaErrors.ofTopic(why))
+                    .code();
+            return id == null || call.version() < 12
+                    ? new MetadataResponseTopic().setName(name).setErrorCode(error)
+                    : new MetadataResponseTopic().setName(null).setTopicId(id).setErrorCode(TopicIds.errorOf(error));
+        });
     }
 
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */
     private static MetadataResponseTopic describe(Feed feed, Brokers brokers) {
-        MetadataResponseTopic topic = new MetadataResponseTopic().setName(feed.name());
+        MetadataResponseTopic topic =
+                new MetadataResponseTopic().setName(feed.name()).setTopicId(TopicIds.of(feed));
         Set<Integer> serving =
                 brokers.serving().stream().map(KafkaProtocol.Broker::node).collect(Collectors.toSet());
         List<ShardCopies> replicas = PartitionReplicas.of(feed, brokers.copies());

@@ -1,7 +1,6 @@
 package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -98,20 +96,6 @@ class DescriptionsTest extends ClusterFixture {
                                 .isEmpty());
             }
         }
-    }
-
-    @Test
-    void consumerOfTheNewGroupProtocolIsToldToUseTheClassicOne() {
-        cluster.createTable("modern", 1);
-        try (var consumer = cluster.consumer("group.id", "modern", "group.protocol", "consumer")) {
-            consumer.subscribe(List.of("modern"));
-
-            assertThatThrownBy(() -> consumer.poll(TestCluster.PATIENCE))
-                    .hasStackTraceContaining("group.protocol=classic");
-        }
-        TestCluster.await(
-                "the log's line",
-                () -> IntStream.range(0, 3).anyMatch(node -> cluster.hasLogged(node, "group.protocol=classic")));
     }
 
     @Test

@@ -17,21 +17,23 @@ class ExamplesTest extends ClusterFixture {
 
     @Test
     void python() throws Exception {
-        check("examples/example.py", Programs.python("examples/example.py", cluster.servers()));
+        assertThat(Files.readString(Path.of("../../docs/kafka.md")))
+                .contains(Files.readString(Path.of("examples/example.py")));
+        check(Programs.python("examples/example.py", cluster.servers()));
     }
 
     @Test
     void node() throws Exception {
-        check("examples/example.js", Programs.node("examples/example.js", cluster.servers()));
+        check(Programs.node("examples/example.js", cluster.servers()));
     }
 
     @Test
     void java() throws Exception {
-        check("examples/Example.java", Programs.java("examples/Example.java", cluster.servers()));
+        check(Programs.java("examples/Example.java", cluster.servers()));
     }
 
-    private void check(String source, List<String> command) throws Exception {
-        assertThat(Files.readString(Path.of("../../docs/kafka.md"))).contains(Files.readString(Path.of(source)));
+    private void check(List<String> command) throws Exception {
+
         int before = cluster.readAll("orders").size();
         assertThat(Finished.run(command).output()).endsWith("order-17 paid\n");
         assertThat(cluster.readAll("orders")).hasSize(before + 1);

@@ -3,6 +3,8 @@ package braid.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Batch;
+import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.BraidException;
@@ -12,6 +14,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -92,25 +95,38 @@ class ExpiryTest {
         Finished kcat = Finished.run(Programs.kcat(
                 "-b", cluster.servers(), "-C", "-t", "orders", "-e", "-o", "s@" + anHourAgo.toEpochMilli()));
         assertThat(kcat.status()).as(kcat.output()).isNotZero();
-        assertThat(kcat.output()).contains("Topic authorization failed");
+        assertThat(kcat.output()).contains("Policy violation");
     }
 
     @Test
     void nativeReaderCannotStartAtATimeBeforeRemovedChanges() {
-        assertThatThrownBy(() -> {
-                    try (var reader =
-                            cluster.braid.reader(ReadOptions.feed("orders").from(Start.at(anHourAgo)))) {
-                        reader.poll(TestCluster.PATIENCE);
-                    }
-                })
+        // The replica that serves it may trim a moment after the leader. Until then it must give everything.
+        assertThatThrownBy(() -> TestCluster.await("the refusal", () -> {
+                    assertThat(countChangesSince(anHourAgo)).isEqualTo(100);
+                    return false;
+                }))
                 .isInstanceOfSatisfying(
                         BraidException.class, why -> assertThat(why.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+    }
+
+    private int countChangesSince(Instant time) {
+        List<Change> changes = new ArrayList<>();
+        try (var reader = cluster.braid.reader(
+                ReadOptions.feed("orders").from(Start.at(time)).untilNow())) {
+            while (!reader.isFinished()) {
+                Batch batch = reader.poll(Duration.ofMillis(20));
+                if (batch != null) {
+                    batch.forEach(changes::add);
+                }
+            }
+        }
+        return changes.size();
     }
 
     @Test
     void pythonExampleReportsTheErrorOfAnExpiredGroup() throws Exception {
         Finished example = Finished.run(Programs.python("examples/example.py", cluster.servers()));
         assertThat(example.status()).isNotZero();
-        assertThat(example.output()).contains("TOPIC_AUTHORIZATION_FAILED");
+        assertThat(example.output()).contains("POLICY_VIOLATION");
     }
 }

@@ -107,10 +107,11 @@ final class LeftoversTest {
                     var header = new RequestHeader(ApiKeys.PRODUCE, version, client, 0);
                     ByteBuffer request =
                             RequestUtils.serialize(header.data(), header.headerVersion(), write(acks, "k"), version);
-                    assertThat(Leftovers.hasNoAcks(request)).isEqualTo(acks == 0);
+                    assertThat(ProduceHead.hasNoAcks(request)).isEqualTo(acks == 0);
                     int needed = 14 + (client == null ? 0 : client.length());
                     for (int length = request.limit(); length >= 0; length--) {
-                        assertThat(Leftovers.hasNoAcks(request.limit(length))).isEqualTo(acks == 0 && length >= needed);
+                        assertThat(ProduceHead.hasNoAcks(request.limit(length)))
+                                .isEqualTo(acks == 0 && length >= needed);
                     }
                 }
             }

@@ -52,10 +52,7 @@ class SaramaTest {
         cluster.braid.await(cluster.braid.writer().put("orders", "k", "kept"));
 
         for (int start = 0; start < 2; start++) {
-            assertThat(read("orders"))
-                    .singleElement()
-                    .asString()
-                    .contains("error:", "not authorized to access this topic");
+            assertThat(read("orders")).singleElement().asString().contains("error:", "the configured policy");
         }
 
         cluster.braid.await(cluster.braid.groups().seek("orders", Start.earliest()));

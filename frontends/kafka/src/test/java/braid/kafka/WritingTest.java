@@ -26,7 +26,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -275,7 +274,7 @@ class WritingTest extends ClusterFixture {
     @Test
     void transactionsAreRefusedAtOnce() {
         try (var producer = cluster.producer("transactional.id", "t")) {
-            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+            assertThatThrownBy(producer::initTransactions).hasMessageContaining("Braid has no transactions");
         }
     }
 

@@ -195,6 +195,34 @@ final class Protocol {
             leading.setSavedBy(saver, Math.max(leading.savedBy(saver), part.index));
             commit(state, leader);
         }
+        if (saver == leader && part.index > Math.max(state.savedByLeaderOf(term), state.committed.index)) {
+            state.setSavedByLeader(term, leader, part.index);
+        }
+        for (int follower = 0; follower < state.size(); follower++) {
+            commitAtFollower(state, follower, term);
+        }
+    }
+
+    /** It may hear of the leader's sync at once, or only when that node has long since restarted on another disk. */
+    private void commitAtFollower(State state, int follower, int term) {
+        Node node = state.node(follower);
+        int saved = state.savedByLeaderOf(term);
+        if (saved == 0
+                || node.phase != Phase.FOLLOWING
+                || node.term != term
+                || (!node.trusted && follows(Rule.FOLLOWER_COMMITS_IF_TRUSTED))) {
+            return;
+        }
+        int pair = only(follower) | only(state.savingLeaderOf(term));
+        for (Log part = node.log; part.index > 0; part = part.before) {
+            if (part.index <= saved
+                    && state.appendedIn(term).holds(part)
+                    && (part.term == term || !follows(Rule.FOLLOWER_COMMITS_ITS_TERM))
+                    && (isQuorum(pair, part.config, Rule.BOTH_SAVE) || !follows(Rule.FOLLOWER_COMMITS_AS_A_MAJORITY))) {
+                markCommitted(state, part);
+                return;
+            }
+        }
     }
 
     /** A stuck disk saves entries that came in an earlier term, and that its votes since then have left out of account. */
@@ -262,12 +290,7 @@ final class Protocol {
             }
             if (isQuorum(savers, log.config, Rule.BOTH_SAVE)) {
                 node.commit = part.index;
-                if (part.holds(state.committed)) {
-                    state.committed = part;
-                } else if (!state.committed.holds(part)) {
-                    state.broken = "a committed entry is replaced";
-                }
-                checkLeaders(state);
+                markCommitted(state, part);
             }
         }
         for (int other = 0; other < state.size(); other++) {
@@ -275,6 +298,18 @@ final class Protocol {
                 node.setSavedBy(other, 0); // So that states which differ only in spent acks are one.
             }
         }
+    }
+
+    private void markCommitted(State state, Log part) {
+        if (part.holds(state.committed)) {
+            state.committed = part;
+        } else if (!state.committed.holds(part)) {
+            state.broken = "a committed entry is replaced";
+        }
+        if (state.savedByLeaderOf(part.term) <= part.index) {
+            state.setSavedByLeader(part.term, 0, 0); // So that states which differ only in spent notices are one.
+        }
+        checkLeaders(state);
     }
 
     private void checkLeaders(State state) {

@@ -30,6 +30,12 @@ enum Rule {
     MAJORITY_SAVES_THE_TERM,
     /** A voter whose disk is stuck may stand, with such a vote of its own. */
     STUCK_VOTER_STANDS,
+    /** A follower commits by itself only an entry of its leader's term. */
+    FOLLOWER_COMMITS_ITS_TERM,
+    /** Only if it is trusted. */
+    FOLLOWER_COMMITS_IF_TRUSTED,
+    /** And only if it and the leader are a majority of that entry's members. */
+    FOLLOWER_COMMITS_AS_A_MAJORITY,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }

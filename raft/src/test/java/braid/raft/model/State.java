@@ -8,6 +8,13 @@ final class State {
     Log[] appended;
 
     Log committed;
+
+    /** A byte for each term: how far its leader has saved its log, and may have told its followers so. */
+    private long leadersSaved;
+
+    /** A byte for each term: that leader. */
+    private long leaders;
+
     /** The nodes that have lost data, and have not been trusted since. */
     int damaged;
 
@@ -58,6 +65,21 @@ final class State {
         entries++;
     }
 
+    int savedByLeaderOf(int term) {
+        return (int) (leadersSaved >> (8 * term)) & 0xff;
+    }
+
+    /** Means something only while {@link #savedByLeaderOf} is not 0. */
+    int savingLeaderOf(int term) {
+        return (int) (leaders >> (8 * term)) & 0xff;
+    }
+
+    void setSavedByLeader(int term, int leader, int index) {
+        long others = ~(0xffL << (8 * term));
+        leadersSaved = (leadersSaved & others) | ((long) index << (8 * term));
+        leaders = (leaders & others) | ((long) leader << (8 * term));
+    }
+
     int highestTerm() {
         int highest = appended.length - 1;
         for (Node node : nodes) {
@@ -69,6 +91,8 @@ final class State {
     State copy() {
         State copy = new State(nodes.clone(), appended, committed);
         copy.damaged = damaged;
+        copy.leadersSaved = leadersSaved;
+        copy.leaders = leaders;
         copy.entries = entries;
         copy.restarts = restarts;
         copy.stalls = stalls;
@@ -78,6 +102,7 @@ final class State {
 
     long fingerprint() {
         long hash = mix(committed.id, pack(damaged, restarts, stalls));
+        hash = mix(mix(hash, leadersSaved), leaders);
         for (Log log : appended) {
             hash = mix(hash, log == null ? 0 : log.id);
         }

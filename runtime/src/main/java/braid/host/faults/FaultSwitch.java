@@ -8,6 +8,7 @@ import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
+import braid.host.NodeMemory;
 import braid.host.SlowUplink;
 import braid.host.Worker;
 import braid.host.faults.FaultProtocol.Cut;
@@ -54,8 +55,8 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
-        public long heapBytes() {
-            return host.heapBytes();
+        public NodeMemory memory() {
+            return host.memory();
         }
 
         @Override
@@ -66,6 +67,11 @@ public final class FaultSwitch implements Network {
         @Override
         public CpuTime cpuTime() {
             return host.cpuTime();
+        }
+
+        @Override
+        public @Nullable MachineLoad machineLoad() {
+            return host.machineLoad();
         }
 
         @Override

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import braid.host.Background;
 import braid.host.Disk;
 import braid.wire.Bytes;
 import java.io.Closeable;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk, Closeable {
     /** The JDK copies each transfer through a direct buffer of its size, which the thread then keeps. */
     private static final int TRANSFER_BYTES = 1 << 20;
+
+    /** A read of up to this size may be of a page of the index, for which a log waits. */
+    private static final int LOOK_UP_BYTES = 4 << 10;
 
     /** Where a thread joins the parts of a write, in place of that buffer. */
     private static final ThreadLocal<ByteBuffer> JOINED =
@@ -176,6 +180,9 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void read(long position, byte[] into, int offset, int length) throws IOException {
+            if (length > LOOK_UP_BYTES) {
+                Background.giveWay();
+            }
             for (int done = 0; done < length; ) {
                 int count = channel.read(part(into, offset + done, length - done), position + done);
                 if (count < 0) {

@@ -3,6 +3,8 @@ package braid.host.real;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
+import braid.host.MemoryUse;
+import braid.host.NodeMemory;
 import braid.model.FairShare;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * but first those of a token that holds more than all others together.
  *
  * <p><em>Work</em> is requests that the node has begun, which closing would not free. It ends without the other side's
- * help, so it is bounded by making new requests wait, first those of an account that has its share.
+ * help. A write first reserves it in an {@link AdmissionQueue}, and waits in its socket until then.
  * Shares never make anyone wait, or stalled clients could stop all.
  */
 public final class MemoryBudget {
@@ -58,11 +60,15 @@ public final class MemoryBudget {
     /** Another node is closed only if it holds this many times more, or for this many times longer, than any client. */
     private static final int NODE_PRIORITY = 1_000;
 
-    private final long limit;
+    private final NodeMemory memory;
+    private final NodeMemory.Pool pool;
+    private final AdmissionQueue arriving;
+    private final AdmissionQueue requests;
+    private final AdmissionQueue writes;
     private final LongSupplier nanoClock;
     private final AtomicLong held = new AtomicLong();
     private final AtomicLong work = new AtomicLong();
-    private final FairShare workByAccount;
+
     private final AtomicLong evictions = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
@@ -140,6 +146,7 @@ public final class MemoryBudget {
             }
             bytes += more;
             held.addAndGet(more);
+            pool.add(more);
             return true;
         }
 
@@ -147,6 +154,7 @@ public final class MemoryBudget {
             boolean wasOpen = !closed;
             closed = true;
             held.addAndGet(-bytes);
+            pool.add(-bytes);
             bytes = 0;
             shares.remove(this);
             return wasOpen;
@@ -155,21 +163,24 @@ public final class MemoryBudget {
 
     private record Ranked(Share share, String token, long bytes, double cost) {}
 
-    public MemoryBudget(long limit, LongSupplier nanoClock) {
-        this.limit = limit;
-        this.workByAccount = new FairShare(limit / 4);
+    public MemoryBudget(NodeMemory memory, LongSupplier nanoClock) {
+        this.memory = memory;
+        this.pool = memory.pool(MemoryUse.CONNECTIONS);
+        this.arriving = new AdmissionQueue(() -> pool.limit() / 8, partOfTheShares -> {}, nanoClock);
+        this.requests = new AdmissionQueue(memory.pool(MemoryUse.REQUESTS), nanoClock);
+        this.writes = new AdmissionQueue(memory.pool(MemoryUse.WRITES), nanoClock);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
 
-    /** Returns a node's budget, a quarter of its heap. The JVM allows as much memory outside the heap as in it. */
+    /** Returns a node's budget. The JVM allows as much memory outside the heap as in it. */
     public static MemoryBudget ofHeap() {
-        return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, System::nanoTime);
+        return new MemoryBudget(new NodeMemory(Runtime.getRuntime().maxMemory()), System::nanoTime);
     }
 
     /** Returns the budget of a client, which talks only to nodes. */
     static MemoryBudget unlimited() {
-        return new MemoryBudget(Long.MAX_VALUE, System::nanoTime);
+        return new MemoryBudget(new NodeMemory(Long.MAX_VALUE / 4), System::nanoTime);
     }
 
     public static String tokenOf(Channel channel) {
@@ -181,74 +192,54 @@ public final class MemoryBudget {
         return new Share(owner, onEvicted);
     }
 
-    /** Counts a request that has begun, or with a negative amount one that has ended. */
+    /** Returns the account of a channel's writes to a table. */
+    public static String accountOf(String table, Channel channel) {
+        return table + " " + tokenOf(channel);
+    }
+
+    /** Returns the queue for a Kafka write request itself. */
+    public AdmissionQueue requests() {
+        return requests;
+    }
+
+    /** Returns the queue for the changes that a request is unpacked to. Whoever holds some of this must not wait for other memory. */
+    public AdmissionQueue writes() {
+        return writes;
+    }
+
+    /** Returns whether other requests than one of some size have grown, in being parsed, to far more than they reserved. */
+    public boolean haveRequestsSwollenBeside(long bytes) {
+        NodeMemory.Pool started = memory.pool(MemoryUse.REQUESTS);
+        return started.used() - bytes > started.ceiling() + started.ceiling() / 4;
+    }
+
+    AdmissionQueue arriving() {
+        return arriving;
+    }
+
+    NodeMemory memory() {
+        return memory;
+    }
+
+    /** Counts a request other than a write that has begun, or with a negative amount one that has ended. */
     public void addWork(long bytes) {
         work.addAndGet(bytes);
-    }
-
-    /** Returns whether a request of this size may begin, or go on arriving. */
-    public boolean admits(long requestBytes) {
-        return work.get() < (requestBytes <= SMALL_BYTES ? limit / 2 : limit / 4);
-    }
-
-    /** Like {@link #addWork(long)}, for a write of an account, such as a token or a table. */
-    public void addWork(String account, long bytes) {
-        workByAccount.add(account, bytes);
-        addWork(bytes);
-    }
-
-    /**
-     * Counts a write as {@link #addWork(String, long)} does if it is admitted, in one step, so that threads cannot each
-     * admit one into the same room. One that takes much of the budget also leaves room for what connections hold, such as
-     * the answer to the one before it.
-     *
-     * @param requestBytes what its connection holds of it
-     */
-    public synchronized boolean tryAddWork(String account, long requestBytes, long bytes) {
-        long others = used() - requestBytes;
-        boolean admitted =
-                admits(account, requestBytes) && (bytes <= limit / 4 || others + bytes <= limit || others < limit / 8);
-        if (admitted) {
-            addWork(account, bytes);
-        }
-        return admitted;
-    }
-
-    /** Like {@link #admits(long)}, but an account has only its share of the room, and for its small writes too. */
-    boolean admits(String account, long requestBytes) {
-        return workByAccount.heldBy(account) == 0
-                ? work.get() < limit / 2
-                : workByAccount.admits(account) && admits(requestBytes);
-    }
-
-    /**
-     * Like {@link #admits(long)}, but an account with nothing under way finds room beside those that take all they can. It is
-     * for writes that wait and are never refused, and so leaves room for small requests.
-     */
-    public boolean admitsInTurn(String account, long requestBytes) {
-        return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit / 8 * 3);
-    }
-
-    public boolean hasWorkOf(String account) {
-        return workByAccount.heldBy(account) != 0;
-    }
-
-    /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
-    public boolean isExhausted() {
-        return work.get() >= limit;
+        pool.add(bytes);
     }
 
     /** Returns whether half is spent. Replies that can be made shorter then should be. */
     public boolean isCrowded() {
-        return used() >= limit / 2;
+        return used() >= limit() / 2;
     }
 
     public long limit() {
-        return limit;
+        return pool.limit();
     }
 
     public long used() {
-        return held.get() + work.get();
+        return pool.used()
+                + memory.pool(MemoryUse.REQUESTS).used()
+                + memory.pool(MemoryUse.WRITES).used();
     }
 
     /** Returns what the connections of each token hold. It takes a look at them all. */
@@ -265,13 +256,13 @@ public final class MemoryBudget {
         if (isCrowded()) {
             long stalledSince = nanoClock.getAsLong() - STALL_NANOS;
             evictDownTo(
-                    limit / 2 - work.get(),
+                    limit() / 2 - (used() - held.get()),
                     share -> share.bytes > SMALL_BYTES && share.waitingSince - stalledSince <= 0);
         }
     }
 
     private void onGrown() {
-        long room = Math.max(limit - work.get(), limit / 4);
+        long room = Math.max(limit() - work.get(), pool.ceiling() / 4 + arriving.reserved());
         if (held.get() > room) {
             evictDownTo(room - room / 8, share -> share.bytes > 0); // With some to spare, since ranking takes time.
         }
@@ -315,7 +306,7 @@ public final class MemoryBudget {
             LOG.warn(
                     "Closing stalled connections, {} so far: unfinished requests and unsent replies may take {} MiB",
                     evictions.get(),
-                    limit >> 20);
+                    limit() >> 20);
         }
     }
 

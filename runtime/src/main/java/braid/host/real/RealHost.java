@@ -4,6 +4,7 @@ import braid.host.ComputePool;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Network;
+import braid.host.NodeMemory;
 import braid.host.Worker;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -11,10 +12,12 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's surroundings on a real machine. */
 public final class RealHost implements Host, AutoCloseable {
@@ -22,9 +25,16 @@ public final class RealHost implements Host, AutoCloseable {
     private final String name;
     private final FileDisk disk;
     private final NettyLoop loop;
+    private final NodeMemory memory;
+    private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final IdleCores idleCores = new IdleCores(Path.of("/proc"));
     private final Map<String, ThreadWorker> workers = new ConcurrentHashMap<>();
 
-    private RealHost(String name, FileDisk disk, NettyLoop loop) {
+    private RealHost(String name, FileDisk disk, NettyLoop loop, NodeMemory memory) {
+        // Connections without a limit do not make the heap any larger.
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        this.memory = memory.budget() < heapBytes ? memory : new NodeMemory(heapBytes);
         this.name = name;
         this.disk = disk;
         this.loop = loop;
@@ -37,7 +47,11 @@ public final class RealHost implements Host, AutoCloseable {
 
     public static RealHost start(String name, Path folder, NetworkOptions options, Consumer<Throwable> onFailure) {
         try {
-            return new RealHost(name, new FileDisk(folder), new NettyLoop(name, options, onFailure));
+            return new RealHost(
+                    name,
+                    new FileDisk(folder),
+                    new NettyLoop(name, options, onFailure),
+                    options.budget().memory());
         } catch (IOException e) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -61,8 +75,8 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
-    public long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+    public NodeMemory memory() {
+        return memory;
     }
 
     @Override
@@ -72,9 +86,13 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public CpuTime cpuTime() {
-        long process = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
-        return new CpuTime(
-                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000, process / 1000 / cores());
+        long process = system.getProcessCpuTime();
+        return new CpuTime(threads.getCurrentThreadCpuTime() / 1000, process / 1000 / cores());
+    }
+
+    @Override
+    public @Nullable MachineLoad machineLoad() {
+        return idleCores.read();
     }
 
     @Override
@@ -84,8 +102,8 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public ComputePool calculator() {
-        int threads = Math.max(2, Runtime.getRuntime().availableProcessors() - 1);
-        return workers.computeIfAbsent("calculator", key -> new ThreadWorker(loop, name + "-" + key, threads));
+        int count = Math.max(2, Runtime.getRuntime().availableProcessors() - 1);
+        return workers.computeIfAbsent("calculator", key -> new ThreadWorker(loop, name + "-" + key, count));
     }
 
     /** Stops as abruptly as a killed process does: nothing is synced. Call it from outside the loop. */

@@ -2,7 +2,6 @@ package braid.host.real;
 
 import braid.host.ComputePool;
 import braid.host.Loop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +22,7 @@ final class ThreadWorker implements ComputePool {
     ThreadWorker(Loop loop, String name, int threads) {
         this.loop = loop;
         this.threads = threads;
-        this.thread = Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
+        this.thread = Executors.newFixedThreadPool(threads, work -> new WorkerThread(work, name));
     }
 
     @Override

@@ -7,14 +7,10 @@ import braid.host.real.WrongProtocol;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -30,23 +26,17 @@ public final class NodeTls {
     private static final byte HANDSHAKE_RECORD = 22;
     private static final long WARNINGS_APART_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    private final SslContext accepting;
-    private final SslContext dialling;
-    private final SslContext frontends;
+    private final NodeFolder folder;
+    private final Iterable<Address> advertised;
     private final Map<Address, Long> warnedAt = new ConcurrentHashMap<>();
+    private volatile TlsContexts contexts;
+    private String lastRefusal = "";
 
     /** Reads a node's files, and throws unless clients would accept them at each of these addresses. */
     public NodeTls(NodeFolder folder, Iterable<Address> advertised) {
-        accepting = Tls.build(
-                folder.path(),
-                () -> serving(folder)
-                        .trustManager(Tls.pem(folder.ca()))
-                        .clientAuth(ClientAuth.OPTIONAL)
-                        .protocols(Tls.VERSION));
-        frontends = Tls.build(folder.path(), () -> serving(folder).protocols(Tls.VERSION, "TLSv1.2"));
-        dialling = dialler(folder, "");
-        SslContext strict = dialler(folder, "HTTPS");
-        advertised.forEach(address -> rehearse(folder, strict, address));
+        this.folder = folder;
+        this.advertised = advertised;
+        this.contexts = new TlsContexts(folder, TlsContexts.Pems.in(folder), advertised);
         if (!OpenSsl.isAvailable()) {
             LOG.warn(
                     "TLS runs on the JDK's slower engine, since BoringSSL did not load ({}). It needs Linux on x86-64, and a folder"
@@ -56,6 +46,28 @@ public final class NodeTls {
         }
     }
 
+    /** Has new connections use the files if they have changed. Files that would not pass at a start, as in the midst of a copy, change nothing. Blocks. */
+    public synchronized void reload() {
+        try {
+            TlsContexts.Pems files = TlsContexts.Pems.in(folder);
+            if (!files.equals(contexts.files)) {
+                contexts = new TlsContexts(folder, files, advertised);
+                LOG.info("Reloaded the certificates in {}, which last until {}", folder.path(), contexts.expiry);
+            }
+            lastRefusal = "";
+        } catch (BraidException unusable) {
+            if (!lastRefusal.equals(unusable.getMessage())) {
+                lastRefusal = unusable.getMessage();
+                LOG.warn("The earlier certificates stay in use. {}", lastRefusal);
+            }
+        }
+    }
+
+    /** Returns when the certificate in use ends, or its authority if that is sooner. */
+    public Instant expiry() {
+        return contexts.expiry;
+    }
+
     /** Adds TLS to a loop's network. */
     public NetworkOptions secure(NetworkOptions options) {
         Bytes refusal = HandshakeLimits.refusal(new BraidException(
@@ -63,67 +75,20 @@ public final class NodeTls {
                 "This cluster needs TLS and a token. Name its ca.pem with --ca or BRAID_CA, and a token's file with"
                         + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
         return options.withHandlers(
-                channel -> accept(channel, accepting, refusal),
-                (channel, address) ->
-                        Tls.dial(channel, address, dialling.newHandler(channel.alloc()), why -> warn(address, why)));
+                channel -> accept(channel, contexts.accepting, refusal),
+                (channel, address) -> Tls.dial(
+                        channel, address, contexts.dialling.newHandler(channel.alloc()), why -> warn(address, why)));
     }
 
     /** Adds TLS to a connection that a frontend has accepted. A caller without TLS is sent {@code refusal} as it is. */
     public void acceptAtFrontend(Channel channel, Bytes refusal) {
-        accept(channel, frontends, refusal);
+        accept(channel, contexts.frontends, refusal);
     }
 
     private static void accept(Channel channel, SslContext context, Bytes refusal) {
         WrongProtocol onlyTls =
                 new WrongProtocol(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
         channel.pipeline().addLast(onlyTls, context.newHandler(channel.alloc()));
-    }
-
-    private static SslContextBuilder serving(NodeFolder folder) {
-        return SslContextBuilder.forServer(Tls.pem(folder.certificate()), Tls.pem(folder.key()));
-    }
-
-    private static SslContext dialler(NodeFolder folder, String hostCheck) {
-        return Tls.build(
-                folder.path(),
-                () -> SslContextBuilder.forClient()
-                        .keyManager(Tls.pem(folder.certificate()), Tls.pem(folder.key()))
-                        .trustManager(Tls.pem(folder.ca()))
-                        .endpointIdentificationAlgorithm(hostCheck)
-                        .protocols(Tls.VERSION));
-    }
-
-    /**
-     * Shakes hands with itself, in memory. That finds an expired certificate, a wrong host and mixed-up files at the
-     * start, and loads the code that would otherwise make the first real handshake seem like a dead node.
-     */
-    private void rehearse(NodeFolder folder, SslContext strict, Address address) {
-        SslHandler calling = strict.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
-        SslHandler called = accepting.newHandler(ByteBufAllocator.DEFAULT);
-        calling.setHandshakeTimeoutMillis(0);
-        called.setHandshakeTimeoutMillis(0);
-        EmbeddedChannel near = new EmbeddedChannel(calling);
-        EmbeddedChannel far = new EmbeddedChannel(called);
-        try {
-            while (!near.outboundMessages().isEmpty()) {
-                carry(near, far);
-                carry(far, near);
-            }
-            near.finishAndReleaseAll();
-            far.finishAndReleaseAll();
-        } catch (RuntimeException e) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "Clients would refuse %s at %s (%s). Make this host's folder with 'braid security init --hosts %s'."
-                            .formatted(
-                                    folder.certificate(), address, Tls.rootOf(e).getMessage(), address.host()));
-        }
-    }
-
-    private static void carry(EmbeddedChannel from, EmbeddedChannel to) {
-        for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
-            to.writeInbound(bytes);
-        }
     }
 
     private void warn(Address address, String why) {

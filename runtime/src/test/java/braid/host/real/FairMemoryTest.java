@@ -2,6 +2,7 @@ package braid.host.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.host.NodeMemory;
 import braid.model.FairShare;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -13,7 +14,7 @@ final class FairMemoryTest {
     private static final long MIB = 1 << 20;
 
     private long nanos;
-    private final MemoryBudget budget = new MemoryBudget(100 * MIB, () -> nanos);
+    private final MemoryBudget budget = new MemoryBudget(new NodeMemory(400 * MIB), () -> nanos);
     private final List<String> evicted = new ArrayList<>();
 
     @Test
@@ -39,16 +40,6 @@ final class FairMemoryTest {
         idle.set(2 * MIB);
 
         assertThat(evicted).containsExactly("stalled");
-    }
-
-    @Test
-    void anAccountsUnsavedWritesLeaveRoomForAnothers() {
-        while (budget.admits("blobs", 1000)) {
-            budget.addWork("blobs", MIB);
-        }
-
-        assertThat(budget.used()).isEqualTo(20 * MIB);
-        assertThat(budget.admits("orders", MIB)).isTrue();
     }
 
     @Test

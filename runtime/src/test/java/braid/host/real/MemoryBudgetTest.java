@@ -2,6 +2,7 @@ package braid.host.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.host.NodeMemory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
 
     private long nanos;
-    private final MemoryBudget budget = new MemoryBudget(100 * MIB, () -> nanos);
+    private final MemoryBudget budget = new MemoryBudget(new NodeMemory(400 * MIB), () -> nanos);
     private final List<String> evicted = new ArrayList<>();
 
     @Test
@@ -94,16 +95,11 @@ final class MemoryBudgetTest {
     }
 
     @Test
-    void workMakesLargeRequestsWaitFirstAndStalledClientsMakeNoneWait() {
+    void stalledClientsMakeNoWriteWait() {
         holding("stalled", 99);
-        assertThat(budget.admits(MIB)).isTrue();
 
-        budget.addWork(25 * MIB);
-        assertThat(budget.admits(MIB)).isFalse();
-        assertThat(budget.admits(100)).isTrue();
-
-        budget.addWork(25 * MIB);
-        assertThat(budget.admits(100)).isFalse();
+        assertThat(budget.requests().reserve("orders", MIB).isGranted()).isTrue();
+        assertThat(budget.writes().reserve("orders", MIB).isGranted()).isTrue();
     }
 
     private void pass(int seconds) {

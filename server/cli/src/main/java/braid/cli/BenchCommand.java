@@ -59,8 +59,15 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
     boolean secure;
 
+    @Option(names = "--next-release", paramLabel = "JAR", description = "The braid.jar that a roll upgrades nodes to.")
+    @Nullable
+    Path nextRelease;
+
     @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
     boolean groups;
+
+    @Option(names = "--keep-latest", description = "Have the tables keep their latest values.")
+    boolean keepLatest;
 
     @Option(names = "--http", paramLabel = "lines|gzip|pages|workers", description = "Read over HTTP, in this form.")
     HttpReader.@Nullable Form http;
@@ -113,8 +120,8 @@ final class BenchCommand extends BraidCommand {
     }
 
     private Report runLocally(Workload workload) throws IOException, InterruptedException {
-        try (LocalNodes nodes =
-                new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure))) {
+        try (LocalNodes nodes = new LocalNodes(
+                workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure, nextRelease))) {
             boolean passed = false;
             try {
                 Report report = conduct(workload, nodes.servers(), "", nodes, Crew.alone());
@@ -147,6 +154,9 @@ final class BenchCommand extends BraidCommand {
         try (BraidTarget target = new BraidTarget(workload, access, credentials.network(), nodes)) {
             if (http != null) {
                 target.readOverHttp(http);
+            }
+            if (keepLatest) {
+                target.keepLatest();
             }
             return BenchRun.conduct(
                     workload, target, crew, run.observer(terminal().err()));

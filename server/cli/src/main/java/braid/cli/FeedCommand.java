@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
             ReshapeCommand.Move.class,
             ReshapeCommand.Resize.class,
             ReshapeCommand.Rebalance.class,
+            OnExpiryCommand.class,
             FeedCommand.Drop.class
         })
 final class FeedCommand {

@@ -98,7 +98,8 @@ final class GroupCommand {
                 "  braid group seek search --to 2h",
                 "  braid group seek search --to latest --stream 3 --force",
                 "  braid group seek search --to CURSOR --force",
-                "  braid group seek billing --stream 3 --offset 1042 --force"
+                "  braid group seek billing --stream 3 --offset 1042 --force",
+                "  braid group seek billing --feed orders-wide --as-in orders --force"
             })
     static final class Seek extends ClientCommand {
         @Parameters(paramLabel = "GROUP", description = "The group's name.")
@@ -123,13 +124,21 @@ final class GroupCommand {
         @Nullable
         String feed;
 
+        @Option(
+                names = "--as-in",
+                paramLabel = "FEED",
+                description =
+                        "Instead of --to, the place that a Kafka group has in another topic over the same tables.")
+        @Nullable
+        String formerFeed;
+
         @Option(names = "--force", description = "Do it.")
         boolean force;
 
         @Override
         void run(BraidClient client) {
             SeekView seek = client.await(
-                    SeekView.run(client.groups(), name, SeekView.options(to, offset, stream, feed), force));
+                    SeekView.run(client.groups(), name, SeekView.options(to, offset, formerFeed, stream, feed), force));
             GroupView before = seek.before();
             GroupView after = seek.after();
             List<List<?>> rows = new ArrayList<>();

@@ -7,10 +7,14 @@ import braid.json.StatusView;
 import braid.local.LocalCluster;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.MoveStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.NodeWork;
 import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.AdminProtocol.Stalled;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,11 +75,25 @@ final class StatusCommand extends ClientCommand {
                     .append(SetCommand.oneLine(status.settings()))
                     .append('\n');
         }
-        text.append('\n')
+        text.append("Version: ")
+                .append(status.version())
+                .append("\n\n")
                 .append(Output.table(
-                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "SAFE TO STOP"),
+                        List.of(
+                                "NODE",
+                                "ADDRESS",
+                                "ZONE",
+                                "STATE",
+                                "VERSION",
+                                "REPLICAS",
+                                "LEADS",
+                                "CPU",
+                                "WRITTEN",
+                                "SENT",
+                                "SAFE TO STOP"),
                         status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
+        status.moves().forEach(move -> text.append(describe(move)));
         status.problems().forEach(problem -> text.append(problem).append('\n'));
         for (ShardStatus shard : status.shards()) {
             if (!shard.stalls().isEmpty()) {
@@ -91,7 +109,23 @@ final class StatusCommand extends ClientCommand {
                 .collect(joining("; "));
     }
 
+    private static String describe(MoveStatus move) {
+        return "%s %s to %s: %s.\n"
+                .formatted(
+                        move.doneAtMs() == 0
+                                ? "Moving"
+                                : "At " + Instant.ofEpochSecond(move.doneAtMs() / 1000) + " moved",
+                        Words.shards(move.from()),
+                        Words.shards(move.to()),
+                        move.reason());
+    }
+
+    private static String rate(long bytesPerSecond) {
+        return String.format(Locale.ROOT, "%.1f MB/s", bytesPerSecond / 1e6);
+    }
+
     private static List<?> row(NodeStatus node) {
+        NodeWork load = node.load();
         String state = node.up() ? "up" : node.lost() ? "lost" : "down";
         String drain = !node.draining() ? "" : node.replicas() > 0 ? ", draining" : ", drained";
         return List.of(
@@ -99,8 +133,12 @@ final class StatusCommand extends ClientCommand {
                 node.address(),
                 node.zone().isEmpty() ? "-" : node.zone(),
                 state + drain + (node.diskFull() ? ", disk full" : ""),
+                node.up() ? node.version() : "-",
                 node.replicas(),
                 node.leads(),
+                load == null ? "-" : load.cpuPercent() + "%",
+                load == null ? "-" : rate(load.writtenBytesPerS()),
+                load == null ? "-" : rate(load.sentBytesPerS()),
                 !node.up() ? "-" : node.neededBy().isEmpty() ? "yes" : "no: " + Words.shards(node.neededBy()));
     }
 }

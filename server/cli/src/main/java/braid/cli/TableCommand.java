@@ -13,15 +13,31 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "table",
-        description = "Create and look at tables. Each can be read as a feed of its own name.",
+        description = "Create, change and drop tables. Each can be read as a feed of its own name.",
         footer = {"  braid table create orders --partitions 30000", "  braid table list"},
-        subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Show.class})
+        subcommands = {
+            TableCommand.Create.class,
+            TableCommand.ListAll.class,
+            TableCommand.Show.class,
+            TableSetCommand.class,
+            TableDropCommand.class
+        })
 final class TableCommand {
-    private static String text(List<TableView> tables) {
+    static final String KEEP =
+            "Only the changes within retention, or also each key's latest value for good, for --from snapshot.";
+
+    static String text(List<TableView> tables) {
         return Output.table(
-                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS"),
+                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS", "KEEPS", "RETENTION", "SIZE LIMIT"),
                 tables.stream()
-                        .map(table -> List.of(table.name(), table.partitions(), table.partitionBy(), table.streams()))
+                        .map(table -> List.of(
+                                table.name(),
+                                table.partitions(),
+                                table.partitionBy(),
+                                table.streams(),
+                                table.keep(),
+                                table.retention(),
+                                table.retentionSize()))
                         .toList());
     }
 
@@ -53,6 +69,12 @@ final class TableCommand {
                         "What picks a change's partition: its key, the key's start up to a delimiter, or its Kafka producer. Default: key.")
         String partitionBy = TableView.BY_KEY;
 
+        @Option(names = "--keep", paramLabel = "changes|latest", description = KEEP + " Default: changes.")
+        String keep = TableView.KEEP_CHANGES;
+
+        @Mixin
+        RetentionOptions retention = new RetentionOptions();
+
         @Mixin
         FeedCommand.Streams streams = new FeedCommand.Streams();
 
@@ -60,7 +82,13 @@ final class TableCommand {
         void run(BraidClient client) {
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
             TableView table = client.await(TableView.create(
-                    client.admin(), name, partitions == null ? byDefault : partitions, partitionBy, streams.count()));
+                    client.admin(),
+                    name,
+                    partitions == null ? byDefault : partitions,
+                    partitionBy,
+                    streams.count(),
+                    keep,
+                    retention.choice().forNewTable()));
             output().print(
                             table,
                             "Created table %s with %s. Its own feed has %s."
@@ -77,10 +105,7 @@ final class TableCommand {
 
         @Override
         void run(BraidClient client) {
-            List<TableView> tables = client.await(client.admin().list()).stream()
-                    .filter(Feed::isTable)
-                    .map(TableView::of)
-                    .toList();
+            List<TableView> tables = client.await(TableView.list(client.admin()));
             output().print(
                             new Tables(tables),
                             tables.isEmpty() ? "There are no tables. See 'braid table create --help'." : text(tables));
@@ -101,7 +126,8 @@ final class TableCommand {
             if (!feed.isTable()) {
                 throw invalid("'" + name + "' is a feed, not a table. See 'braid feed show " + name + "'.");
             }
-            output().print(TableView.of(feed), text(List.of(TableView.of(feed))));
+            TableView table = client.await(TableView.of(client.admin(), feed));
+            output().print(table, text(List.of(table)));
         }
     }
 }

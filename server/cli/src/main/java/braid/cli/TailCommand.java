@@ -17,6 +17,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
+import braid.protocol.ReadProtocol.Omitted;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Parameters;
             "  braid tail orders",
             "  braid tail changes --from earliest --until-now --json",
             "  braid tail changes --from 15m --stream 3",
+            "  braid tail orders --from snapshot",
             "  braid tail changes --group search --until-now",
             "  braid tail changes --group audit --join --from earliest"
         })
@@ -131,8 +133,20 @@ final class TailCommand extends ClientCommand {
             options.partition(partition);
         }
         try (Reader reader = awaitPatiently(client, () -> client.openReader(untilNow ? options.untilNow() : options))) {
+            if (from == null ? untilNow : from.equals("earliest")) {
+                noteOmissions(awaitPatiently(client, () -> client.omittedBy(reader)));
+            }
             StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
             print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
+        }
+    }
+
+    private void noteOmissions(Omitted omitted) {
+        if (omitted.any()) {
+            terminal()
+                    .err()
+                    .println("Retention has removed older changes."
+                            + (omitted.hasSnapshot() ? " --from snapshot gives every key's latest value." : ""));
         }
     }
 
@@ -205,6 +219,12 @@ final class TailCommand extends ClientCommand {
             notice.update(source.obstacle());
             if (batch != null) {
                 Cursor printed = printer.print(batch);
+                if (batch.endsSnapshot()) {
+                    terminal()
+                            .err()
+                            .println((batch.stream() < 0 ? "The snapshot" : "The snapshot of stream " + batch.stream())
+                                    + " is complete. Later changes follow from " + printed + ".");
+                }
                 if (printer.isClosed() || !goesOn.test(batch, printed)) {
                     return;
                 }

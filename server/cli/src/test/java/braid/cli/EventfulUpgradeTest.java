@@ -49,7 +49,7 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts today's nodes on a cluster of an earlier release that has been through retention, moves, dropped feeds and a forced recovery
@@ -59,7 +59,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+@CsvSource({"0.3.0,false", "0.4.0,false", "0.5.0,false", "0.3.0,true", "0.4.0,true", "0.5.0,true"})
 final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
@@ -96,16 +96,19 @@ final class EventfulUpgradeTest {
         }
     }
 
-    @Parameter
+    @Parameter(0)
     String release;
+
+    @Parameter(1)
+    boolean moves;
 
     @BeforeParameterizedClassInvocation
     @Timeout(300)
-    static void start(String release, @TempDir Path folders) throws IOException, InterruptedException {
-        Path folder = Files.createDirectory(folders.resolve(release));
+    static void start(String release, boolean moves, @TempDir Path folders) throws IOException, InterruptedException {
+        Path folder = Files.createDirectory(folders.resolve(release + "-" + moves));
         Releases.unpack(release + "-eventful", folder);
         recorded = Shell.json(Files.readString(folder.resolve("recorded.json")));
-        cluster = Releases.start(folder);
+        cluster = Releases.start(folder, moves);
         shell = new Shell(cluster.servers());
     }
 

@@ -4,24 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.cli.SecuredCluster.Issued;
+import braid.host.real.Address;
 import braid.host.tls.Secrets;
 import braid.model.Right;
 import braid.model.Right.Level;
+import braid.wire.Bytes;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -29,7 +40,9 @@ import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -56,7 +69,7 @@ final class KafkaSecurityTest extends SecuredFixture {
                 "SCRAM-SHA-256",
                 "sasl.jaas.config",
                 "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"any\" password=\"none\";");
-        while (!Files.readString(cluster.nodes.log(1)).contains("needs SaslHandshake version 1")) {
+        while (!Files.readString(cluster.nodes.log(1)).contains("needs the mechanism PLAIN")) {
             try (var consumer = consumer("", scram)) {
                 assertThatThrownBy(consumer::listTopics).isInstanceOf(UnsupportedSaslMechanismException.class);
             }
@@ -114,6 +127,81 @@ final class KafkaSecurityTest extends SecuredFixture {
             var dryRun = admin.createTopics(
                     List.of(new NewTopic("unmade", 1, (short) 1)), new CreateTopicsOptions().validateOnly(true));
             assertThatThrownBy(dryRun.all()::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void onlyAnAdminOfATopicChangesItAndItsIdTellsOthersNothing() throws Exception {
+        Issued user =
+                cluster.token("user", List.of(new Right(Level.WRITE, "managed"), new Right(Level.READ, "managed")));
+        try (var owner = Admin.create(
+                        settings(cluster.token(Level.ADMIN, "managed").secret(), Map.of()));
+                var member = Admin.create(settings(user.secret(), Map.of()));
+                var stranger =
+                        Admin.create(settings(cluster.token(Level.READ, "wages").secret(), Map.of()))) {
+            var id = owner.createTopics(List.of(new NewTopic("managed", 1, (short) 1)))
+                    .topicId("managed")
+                    .get();
+            assertThatThrownBy(stranger.describeTopics(TopicCollection.ofTopicIds(List.of(id)))
+                            .allTopicIds()::get)
+                    .hasCauseInstanceOf(UnknownTopicIdException.class)
+                    .hasMessageNotContaining("managed");
+            assertThat(stranger.describeLogDirs(List.of(0))
+                            .allDescriptions()
+                            .get()
+                            .toString())
+                    .contains("wages")
+                    .doesNotContain("managed");
+
+            List<Function<Admin, KafkaFuture<Void>>> changes = List.of(
+                    admin -> admin.createPartitions(Map.of("managed", NewPartitions.increaseTo(2)))
+                            .all(),
+                    admin -> admin.deleteRecords(
+                                    Map.of(new TopicPartition("managed", 0), RecordsToDelete.beforeOffset(0)))
+                            .all(),
+                    admin -> admin.deleteTopics(List.of("managed")).all());
+            for (var change : changes) {
+                assertThatThrownBy(change.apply(member)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+                change.apply(owner).get();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterTheFirstHandshakeAPasswordComesInABareFrame(boolean isRight) throws Exception {
+        Address node = Address.parse(cluster.nodes.kafkaAddress(1));
+        byte[] message = Bytes.utf8(
+                        "\0\0" + (isRight ? cluster.token(Level.READ, "wages").secret() : "wrong"))
+                .copy();
+        try (var socket = HttpSecurityTest.contextTrusting(cluster.ca())
+                .getSocketFactory()
+                .createSocket(node.host(), node.port())) {
+            var out = new DataOutputStream(socket.getOutputStream());
+            var in = new DataInputStream(socket.getInputStream());
+            out.write(ByteBuffer.allocate(14)
+                    .putInt(17)
+                    .putShort(ApiKeys.SASL_HANDSHAKE.id)
+                    .array());
+            out.writeUTF("PLAIN");
+            assertThat(ByteBuffer.wrap(in.readNBytes(in.readInt())).getShort(Integer.BYTES))
+                    .as("the error code")
+                    .isZero();
+
+            out.writeInt(message.length);
+            out.write(message);
+
+            assertThat(in.readNBytes(Integer.BYTES)).isEqualTo(new byte[isRight ? Integer.BYTES : 0]);
+            if (isRight) {
+                out.write(ByteBuffer.allocate(18)
+                        .putInt(14)
+                        .putShort(ApiKeys.METADATA.id)
+                        .array());
+                assertThat(in.readNBytes(in.readInt()))
+                        .asString()
+                        .contains("wages")
+                        .doesNotContain("orders");
+            }
         }
     }
 
@@ -192,7 +280,8 @@ final class KafkaSecurityTest extends SecuredFixture {
     @Test
     void revokingEndsAConsumer() {
         Issued key = cluster.token(Level.READ, "changes");
-        try (var consumer = consumer(key.secret(), Map.of())) {
+        var consumer = consumer(key.secret(), Map.of());
+        try {
             consumer.assign(List.of(new TopicPartition("changes", 0), new TopicPartition("changes", 1)));
             assertThat(firstValue(consumer)).isEqualTo("placed");
             cluster.revoke(key);
@@ -203,6 +292,13 @@ final class KafkaSecurityTest extends SecuredFixture {
                     })
                     .isInstanceOf(SaslAuthenticationException.class)
                     .hasMessageContaining("revoked");
+        } finally {
+            try {
+                consumer.close();
+            } catch (KafkaException refused) {
+                // Closing ends the fetch session, which may need a new connection.
+                assertThat(refused).hasRootCauseInstanceOf(SaslAuthenticationException.class);
+            }
         }
     }
 

@@ -63,6 +63,22 @@ final class MovedFolderTest {
     }
 
     @Test
+    void aNameIsUsedUpThoughTheNodeDiedBeforeItSavedItsCopyOfTheCatalog(@TempDir Path folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            cluster.kill(0);
+            Path data = cluster.dataDir(0);
+            byte[] oldCopy = Files.readAllBytes(data.resolve("catalog"));
+            shell.run("node", "restore", data, "--history", "second").succeeded();
+            shell.run("node", "restore", data, "--history", "second").succeeded();
+            assertThat(restoresAfterAStart(cluster)).isOne();
+            Files.write(data.resolve("catalog"), oldCopy);
+
+            shell.run("node", "restore", data, "--history", "second").failedWith(ErrorCode.CONFLICT, "new name");
+        }
+    }
+
+    @Test
     void whereDisksAreSnapshottedEveryStartOfAllNodesWaitsForTheOperator(@TempDir Path folder) {
         ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("data.snapshots", "true"));
         try (LocalCluster cluster = LocalCluster.up(folder, plan)) {

@@ -10,6 +10,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -46,6 +47,7 @@ final class NativeRequests {
 
     private final Mutator mutator;
     private final Table table;
+    private final DropTable dropOfTheTable;
     private final List<String> names;
     private final Map<String, List<Long>> numbersByField = new HashMap<>();
 
@@ -55,6 +57,7 @@ final class NativeRequests {
     NativeRequests(Mutator mutator, Feed feed, long stamp) {
         this.mutator = mutator;
         this.table = feed.tables().get(0);
+        this.dropOfTheTable = new DropTable(feed.name(), feed.identity());
         this.names = List.of(feed.name(), feed.name(), "made-up", "a/");
         List.of("feed", "table").forEach(field -> numbersByField.put(field, List.of((long) feed.id())));
         List.of("identity", "feedIdentity").forEach(field -> numbersByField.put(field, List.of(feed.identity())));
@@ -64,12 +67,13 @@ final class NativeRequests {
         numbersByField.put("windowSeconds", List.of(1L));
     }
 
-    /** Returns a message, or null if its constructor refuses the values that were drawn. */
+    /** Returns a message, or null if its constructor refuses the values that were drawn, or it would drop the table under test. */
     @Nullable
     Message make(Class<?> type) throws ReflectiveOperationException {
         mutator.nextRequest();
         try {
-            return (Message) recordOf(type, 0);
+            Message made = (Message) recordOf(type, 0);
+            return made.equals(dropOfTheTable) ? null : made;
         } catch (InvocationTargetException refused) {
             return null;
         }

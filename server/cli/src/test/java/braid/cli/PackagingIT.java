@@ -36,7 +36,8 @@ final class PackagingIT {
 
     @Test
     void theArchiveRunsTheReadmesCommandsInAnAsciiLocale() throws Exception {
-        String commands = readmeBlock("console").replace("$ ./braid", "braid").replace("$ curl", "curl -fsS");
+        String commands =
+                firstBlock("README.md", "console").replace("$ ./braid", "braid").replace("$ curl", "curl -fsS");
         String output = bash("""
                 mkdir 'un packed' && tar -C 'un packed' --strip-components=1 -xzf "$ROOT"/server/cli/target/braid-*.tar.gz
                 mkdir bin && ln -s "$PWD/un packed/bin/braid" bin
@@ -93,9 +94,9 @@ final class PackagingIT {
     }
 
     @Test
-    void aProjectWithOnlyTheClientArtifactRunsTheReadmesExample() throws Exception {
+    void aProjectWithOnlyTheClientArtifactRunsTheManualsExample() throws Exception {
         Path sources = Files.createDirectories(folder.resolve("src/main/java"));
-        Files.writeString(sources.resolve("Orders.java"), readmeBlock("java"));
+        Files.writeString(sources.resolve("Orders.java"), firstBlock("docs/client.md", "java"));
         Files.copy(Path.of("src/test/resources/consumer-pom.xml"), folder.resolve("pom.xml"));
         install("parent", ROOT);
         for (String module : List.of("protocol", "runtime", "client")) {
@@ -142,9 +143,9 @@ final class PackagingIT {
         return text;
     }
 
-    private static String readmeBlock(String language) throws IOException {
+    private static String firstBlock(String page, String language) throws IOException {
         return Pattern.compile("(?s)(?<=```" + language + "\n).*?(?=```)")
-                .matcher(Files.readString(ROOT.resolve("README.md")))
+                .matcher(Files.readString(ROOT.resolve(page)))
                 .results()
                 .map(MatchResult::group)
                 .findFirst()

@@ -2,6 +2,7 @@ package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.BraidClient;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
@@ -33,7 +34,34 @@ final class Releases {
         }
     }
 
-    static LocalCluster start(Path folder) throws InterruptedException {
+    /** With {@code moves}, lets the shards follow the load, and waits until the old shards have become one. */
+    static LocalCluster start(Path folder, boolean moves) throws IOException, InterruptedException {
+        for (int node = 0; moves && node < 3; node++) {
+            Path settings = folder.resolve("cluster/node" + node + "/braid.conf");
+            Files.writeString(
+                    settings,
+                    Files.readString(settings).replaceAll("(?m)^cluster\\.shards.*$", "cluster.shards = auto"));
+        }
+        LocalCluster cluster = start(folder);
+        try (BraidClient client = BraidClient.builder()
+                .servers(cluster.servers())
+                .credentials(cluster.credentials())
+                .build()) {
+            while (moves
+                    && client.await(client.admin().status()).shards().stream()
+                                    .filter(shard -> shard.open())
+                                    .count()
+                            > 1) {
+                Thread.sleep(100);
+            }
+        } catch (InterruptedException | RuntimeException failure) {
+            cluster.close();
+            throw failure;
+        }
+        return cluster;
+    }
+
+    private static LocalCluster start(Path folder) throws InterruptedException {
         while (true) {
             try {
                 return LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts today's nodes on what a release left when it was killed: ended and open history files, changes that are only
@@ -31,9 +31,9 @@ final class UpgradeTest {
     private Shell shell = new Shell("");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
-    void whatAReleaseStoredOpensWhole(String release) throws IOException, InterruptedException {
-        try (LocalCluster cluster = start(release)) {
+    @CsvSource({"0.1.0,false", "0.2.0,false", "0.3.0,false", "0.4.0,false", "0.5.0,false", "0.1.0,true", "0.5.0,true"})
+    void whatAReleaseStoredOpensWhole(String release, boolean moves) throws IOException, InterruptedException {
+        try (LocalCluster cluster = start(release, moves)) {
             shell = new Shell(cluster.servers());
             assertChangesAndCursorsAreTheSame();
             assertGroupsAreWhereTheyWere();
@@ -81,10 +81,10 @@ final class UpgradeTest {
         as("revoked.token", "feed", "list").failedWith(UNAUTHENTICATED, "revoked");
     }
 
-    private LocalCluster start(String release) throws IOException, InterruptedException {
+    private LocalCluster start(String release, boolean moves) throws IOException, InterruptedException {
         Releases.unpack(release, folder);
         authority().provide(List.of("127.0.0.1"), List.of());
-        return Releases.start(folder);
+        return Releases.start(folder, moves);
     }
 
     private Authority authority() {

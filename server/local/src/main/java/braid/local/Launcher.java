@@ -33,22 +33,45 @@ record Launcher(Path options, boolean detached) {
 
     /** Writes the options, so that a node that another process restarts gets the same. */
     void writeOptions(int nodes, List<String> extra) throws IOException {
+        write(
+                nodes,
+                extra.stream()
+                        .map(option -> '"' + option.replaceAll("[\\\\\"]", "\\\\$0") + '"')
+                        .toList());
+    }
+
+    /** Gives the nodes that start from now on the share of one among so many. */
+    void resize(int nodes) throws IOException {
+        write(
+                nodes,
+                Files.readAllLines(options).stream()
+                        .filter(line -> line.startsWith("\""))
+                        .toList());
+    }
+
+    static List<String> sizingFor(int nodes) {
+        List<String> lines = new ArrayList<>();
+        int cores = Runtime.getRuntime().availableProcessors();
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long share = Math.min(memory / nodes, Math.min(cores / nodes * BYTES_A_CORE, MOST_BYTES));
+        lines.add("-XX:MaxRAM=" + Math.max(BYTES_A_CORE, share));
+        if (memory / nodes < SCARCE_BYTES) {
+            lines.add("-XX:-AlwaysPreTouch");
+        }
+        lines.add("-XX:ActiveProcessorCount=" + Math.max(2, cores / nodes));
+        if (cores < 2 * nodes) {
+            lines.add(QUICK_COMPILER);
+        }
+        return lines;
+    }
+
+    private void write(int nodes, List<String> quoted) throws IOException {
         try (InputStream usual = requireNonNull(Launcher.class.getResourceAsStream(OPTIONS_FILE))) {
             List<String> lines = new ArrayList<>();
             lines.add(new String(usual.readAllBytes(), StandardCharsets.UTF_8));
-            int cores = Runtime.getRuntime().availableProcessors();
-            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    .getTotalMemorySize();
-            long share = Math.min(memory / nodes, Math.min(cores / nodes * BYTES_A_CORE, MOST_BYTES));
-            lines.add("-XX:MaxRAM=" + Math.max(BYTES_A_CORE, share));
-            if (memory / nodes < SCARCE_BYTES) {
-                lines.add("-XX:-AlwaysPreTouch");
-            }
-            lines.add("-XX:ActiveProcessorCount=" + Math.max(2, cores / nodes));
-            if (cores < 2 * nodes) {
-                lines.add(QUICK_COMPILER);
-            }
-            extra.forEach(option -> lines.add('"' + option.replaceAll("[\\\\\"]", "\\\\$0") + '"'));
+            lines.addAll(sizingFor(nodes));
+            lines.addAll(quoted);
             Files.write(options, lines);
         }
     }

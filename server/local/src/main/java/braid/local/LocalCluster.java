@@ -179,6 +179,12 @@ public final class LocalCluster implements AutoCloseable {
         node(node).awaitEnd();
     }
 
+    /** Ends a node with SIGTERM, and waits until it is gone. */
+    public void stop(int node) {
+        node(node).signal("TERM");
+        node(node).awaitEnd();
+    }
+
     /** Starts a node unless it is running, and waits until its ports are open. */
     public void start(int node) {
         if (pid(node).isEmpty()) {
@@ -223,12 +229,18 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Returns the JVM options that give a node its share of this machine. The founders of a cluster that will grow should have them. */
+    public static List<String> optionsForOneOf(int nodes) {
+        return Launcher.sizingFor(nodes);
+    }
+
     /** Starts empty nodes with the next numbers, which join the cluster. */
     public void add(int count) {
         if (count < 1 || count > MAX_NODES - size()) {
             throw invalid("From 1 to " + (MAX_NODES - size()) + " nodes can be added, not " + count + ".");
         }
         try {
+            launcher.resize(size() + count);
             launch(folder.add(count, plan.settings()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

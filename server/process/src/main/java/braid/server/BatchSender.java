@@ -144,13 +144,15 @@ public final class BatchSender {
             return CompletableFuture.failedFuture(closing());
         }
         return link().call(new Describe(table.name(), true, 0))
-                .thenCompose(found -> found.feed().identity() == table.identity()
-                        ? Futures.refused(
-                                ErrorCode.UNAVAILABLE, "A node has not heard of table '" + table.name() + "' yet.")
-                        : Futures.refused(
-                                ErrorCode.NOT_FOUND,
-                                "The table '" + table.name()
-                                        + "' was lost in a restore or a forced recovery, and another has its name."));
+                .thenCompose(
+                        found -> found.feed().identity() == table.identity()
+                                ? Futures.refused(
+                                        ErrorCode.UNAVAILABLE,
+                                        "A node has not heard of table '" + table.name() + "' yet.")
+                                : Futures.refused(
+                                        ErrorCode.NOT_FOUND,
+                                        "The table '" + table.name()
+                                                + "' was dropped, or lost in a restore or a forced recovery, and another has its name."));
     }
 
     private CompletableFuture<Ack> attempt(Copy copy) {

@@ -1,23 +1,32 @@
 package braid.server;
 
 import braid.catalog.Catalog;
+import braid.catalog.Keeping;
+import braid.catalog.ShardNews;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.Network;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
+import braid.model.Feed;
+import braid.model.ShardMap;
 import braid.node.Node;
+import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.WriteProtocol.EarlierBatches;
 import braid.shard.Confirmations;
+import braid.shard.InheritedSessions.ReadEarlierBatches;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one loop of a {@link Frontend} is handed. */
 public final class FrontendContext {
@@ -35,6 +44,10 @@ public final class FrontendContext {
     private final EventExecutor thread;
     private final Confirmations confirmations;
     private volatile int recoveries;
+    private volatile Map<Integer, Keeping> keeping = Map.of();
+
+    /** Belongs to the node's loop. */
+    private @Nullable ShardNews news;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -43,7 +56,7 @@ public final class FrontendContext {
         this.network = network;
         this.thread = thread;
         this.confirmations = new Confirmations(shared.node.context());
-        shared.node.context().loop().execute(this::followRecoveries);
+        shared.node.context().loop().execute(this::followCatalog);
     }
 
     public Loop loop() {
@@ -75,9 +88,40 @@ public final class FrontendContext {
         return shared.node.context().self();
     }
 
+    /** Returns the cluster's id, or 0 while it is not known. */
+    public long cluster() {
+        return shared.node.context().catalog().cluster();
+    }
+
     /** Returns a number that changes when a forced recovery or a restore may have lost tables. */
     public long catalogEpoch() {
         return shared.node.context().catalog().history();
+    }
+
+    /** Returns which shards have the changes, as far as this node knows. */
+    public ShardMap shardMap() {
+        return shared.node.context().catalog().shardMap();
+    }
+
+    /** See {@link ShardNews#after}. The answer comes on the loop. */
+    public CompletableFuture<ShardMap> shardsAfter(int ended) {
+        return atNode(() -> {
+                    NodeContext node = shared.node.context();
+                    news = news != null ? news : new ShardNews(node.loop(), node.catalog());
+                    return news.after(ended);
+                })
+                .whenCompleteAsync((map, failure) -> {}, loop);
+    }
+
+    /** Asks what a session saved in the shards before one. The answer comes on the loop. */
+    public CompletableFuture<EarlierBatches> earlierBatches(int shard, long session) {
+        return atNode(() -> shared.node.context().leaders().call(new ReadEarlierBatches(shard, session)))
+                .whenCompleteAsync((found, failure) -> {}, loop);
+    }
+
+    /** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
+    public long catalogDrops() {
+        return shared.node.context().catalog().drops();
     }
 
     /** Returns where this node's own services are, on {@link #network()}. */
@@ -91,6 +135,10 @@ public final class FrontendContext {
         BraidClient.Builder builder =
                 BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
         return isSecured() && token.equals(ownToken()) ? builder.withoutAddressSearch() : builder;
+    }
+
+    public void onKafkaRefusal(String clientAndReason) {
+        shared.node.context().counters().kafkaRefusals().add(clientAndReason);
     }
 
     public void onProducerDropped() {
@@ -114,6 +162,17 @@ public final class FrontendContext {
     /** Returns how many forced recoveries the node has heard of. */
     public int recoveries() {
         return recoveries;
+    }
+
+    /** Returns whether a feed's Kafka topic is compacted, as far as the node has heard. */
+    public boolean isCompacted(Feed feed) {
+        Keeping kept = feed.isTable() ? keeping.get(feed.id()) : null;
+        return kept != null && kept.compaction() != null;
+    }
+
+    /** Returns whether any of a feed's tables keeps its latest values, as far as the node has heard. */
+    public boolean keepsValues(Feed feed) {
+        return feed.tables().stream().anyMatch(table -> keeping.containsKey(table.id()));
     }
 
     /** See {@link Confirmations#confirm}. The answer comes on the loop. */
@@ -161,11 +220,14 @@ public final class FrontendContext {
                 .thenCompose(admitted -> node.monitor().metrics()));
     }
 
-    private void followRecoveries() {
+    private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        Runnable count = () -> recoveries = catalog.recoveries().size();
-        catalog.onChange(count);
-        count.run();
+        Runnable read = () -> {
+            recoveries = catalog.recoveries().size();
+            keeping = Keeping.byTable(catalog);
+        };
+        catalog.onChange(read);
+        read.run();
     }
 
     private <T> CompletableFuture<T> atNode(Supplier<CompletableFuture<T>> question) {

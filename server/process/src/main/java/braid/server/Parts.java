@@ -6,14 +6,16 @@ import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
-/** A request's changes, divided by shard into parts that each fit a batch. The same changes always give the same parts. */
+/** A request's changes, divided by shard into parts that each fit a batch. The same changes and shards always give the same parts. */
 public final class Parts {
     /** The changes of one batch. */
     public static final class Part {
@@ -49,7 +51,7 @@ public final class Parts {
             return fits;
         }
 
-        Feed table() {
+        public Feed table() {
             return table;
         }
 
@@ -70,18 +72,16 @@ public final class Parts {
     /** A part's place in a sparse session. See {@link Batch}. */
     public record Numbers(long session, long since, long number, long acknowledged, int recoveries) {}
 
+    private final IntUnaryOperator shardOfPartition;
     private final int partBytes;
     private final Feed feed;
     private final Table table;
     private final Map<Integer, List<Part>> byShard = new TreeMap<>();
     private final ByteWriter encoded = new ByteWriter();
 
-    public Parts(Feed table) {
-        this(table, Limits.BATCH_BYTES);
-    }
-
     /** Makes parts of at most so many bytes. */
-    public Parts(Feed table, int partBytes) {
+    public Parts(Feed table, IntUnaryOperator shardOfPartition, int partBytes) {
+        this.shardOfPartition = shardOfPartition;
         this.partBytes = partBytes;
         this.feed = table;
         this.table = table.tables().get(0);
@@ -92,7 +92,7 @@ public final class Parts {
         encoded.clear();
         encoded.writeVarint(PartitionIds.of(table.id(), partition));
         encoded.writeRaw(change);
-        int shard = table.shardOf(partition);
+        int shard = shardOfPartition.applyAsInt(partition);
         List<Part> parts = byShard.computeIfAbsent(shard, unused -> new ArrayList<>());
         if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > partBytes) {
             parts.add(new Part(feed, shard));
@@ -101,6 +101,19 @@ public final class Parts {
         last.changes.writeRaw(encoded.view());
         last.count++;
         return last;
+    }
+
+    /** Adds so many changes of a part that its shard has refused, from the one at an index. */
+    public void addFrom(Part refused, int first, int count) {
+        ChangeFormat change = new ChangeFormat();
+        ByteReader in = refused.changes.view().reader();
+        for (int i = 0; i < first + count; i++) {
+            int partition = PartitionIds.partition(in.readVarint());
+            change.read(in);
+            if (i >= first) {
+                add(partition, change.encoded());
+            }
+        }
     }
 
     /** Returns each shard's parts, in order. */

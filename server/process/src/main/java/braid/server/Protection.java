@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.access.Security;
+import braid.host.Host;
 import braid.host.real.Address;
 import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
@@ -8,13 +9,16 @@ import braid.host.real.WrongProtocol;
 import braid.host.tls.NodeFolder;
 import braid.host.tls.NodeTls;
 import braid.host.tls.Secrets;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Token;
+import braid.peer.Counters;
 import braid.wire.Bytes;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class Protection {
     private static final Logger LOG = LoggerFactory.getLogger(Protection.class);
     private static final List<FrontendSettings> FRONTENDS = List.of(Settings.HTTP, Settings.KAFKA);
+
+    private static final long RELOAD_MICROS = 2_000_000;
 
     private final @Nullable NodeTls tls;
     private final @Nullable Security security;
@@ -73,6 +79,26 @@ public final class Protection {
             tls.acceptAtFrontend(channel, Bytes.utf8(needsTls));
             channel.pipeline().addLast(new WrongProtocol(HandshakeLimits::isNative, wrongPort));
         }
+    }
+
+    /** Keeps reloading the certificates, if there are any, and reports their expiry. Call it on the host's loop. */
+    void watchCertificates(Host host, Counters counters) {
+        counters.add(
+                "certificate_expiry_timestamp_seconds",
+                () -> tls == null ? 0 : tls.expiry().getEpochSecond());
+        if (tls != null) {
+            reloadLater(host, tls);
+        }
+    }
+
+    private static void reloadLater(Host host, NodeTls tls) {
+        host.loop().scheduleAbout(RELOAD_MICROS, () -> {
+            CompletableFuture<NodeTls> reloaded = host.worker("certificates").submit(() -> {
+                tls.reload();
+                return tls;
+            });
+            Futures.whenDone(host.loop(), reloaded, same -> reloadLater(host, same), host.loop()::fail);
+        });
     }
 
     @Nullable

@@ -14,6 +14,7 @@ import braid.protocol.Use.Resource;
 import braid.shard.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Server implements AutoCloseable {
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
+    private final Path data;
     private final RealHost host;
 
     private Server(Configuration file) {
@@ -48,7 +50,7 @@ public final class Server implements AutoCloseable {
                 .withMaxConnections(Settings.maxConnectionsIn(file))
                 .withBudget(budget)
                 .withSpareCores();
-        Path data = file.resolve(file.require(Settings.DATA));
+        this.data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
     }
 
@@ -76,6 +78,9 @@ public final class Server implements AutoCloseable {
         try {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
+            if (server.isNewcomer() || GracefulShutdown.hasEndedLastRunOn(server.data)) {
+                WarmUp.runQuietly();
+            }
             Node node = server.startNode();
             wanted.forEach(frontend -> server.open(frontend, node));
         } catch (RuntimeException e) {
@@ -99,6 +104,16 @@ public final class Server implements AutoCloseable {
         }
     }
 
+    /** Returns whether the node is about to join a running cluster. One that has crashed may have shards that wait for it. */
+    private boolean isNewcomer() {
+        try {
+            return config.id() >= config.clusterSize()
+                    && host.disk().list("catalog").isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private Node startNode() {
         CompletableFuture<Node> started = new CompletableFuture<>();
         host.loop().execute(() -> {
@@ -109,11 +124,12 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());
+                protection.watchCertificates(host, node.context().counters());
                 Tenants tenants = node.context().counters().tenants();
                 tenants.limitConnections(Settings.maxConnectionsIn(file));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
-                GracefulShutdown.arrange(node, host, failure);
+                GracefulShutdown.arrange(node, host, data, failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);

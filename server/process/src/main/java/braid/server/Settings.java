@@ -36,7 +36,11 @@ public final class Settings {
     public static final Setting<String> ZONE = define("zone", text -> text);
     public static final Setting<List<Address>> FOUNDERS = define("cluster.founders", Values::addresses);
     public static final Setting<Integer> SIZE = define("cluster.size", Values.between(1, MAX_NODES));
-    public static final Setting<Integer> SHARDS = define("cluster.shards", Values.between(1, 2 * MAX_NODES));
+    public static final Setting<Integer> SHARDS = define(
+            "cluster.shards",
+            text -> text.equals("auto")
+                    ? NodeConfig.FOLLOW_LOAD
+                    : Values.between(1, 2 * MAX_NODES).apply(text));
     public static final Setting<Duration> RETENTION = define("retention", Values::positiveDuration);
     public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::sizeLimit);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
@@ -92,7 +96,7 @@ public final class Settings {
                 file.get(ZONE).orElse(""),
                 founders.stream().map(Address::toString).toList(),
                 size,
-                file.get(SHARDS).orElse(0),
+                file.get(SHARDS).orElse(NodeConfig.FOLLOW_LOAD),
                 HTTP.advertisedIn(file).map(Address::toString).orElse(""),
                 KAFKA.advertisedIn(file).map(Address::toString).orElse(""),
                 new Policy(

@@ -100,9 +100,8 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--nodes", description = "The size of the local cluster.")
     int nodes = 6;
 
-    @Option(names = "--shards", description = "Its number of shards, if not two for each node.")
-    @Nullable
-    Integer shards;
+    @Option(names = "--shards", description = "A fixed number of shards. By default they move as nodes come and go.")
+    String shards = "auto";
 
     @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
     boolean secure;
@@ -172,7 +171,7 @@ public final class Audit implements Callable<Integer> {
                             : "--upgrade-from must name a braid.jar.");
             return CommandLine.ExitCode.USAGE;
         }
-        Setup setup = new Setup(seed, load, nodes, shards == null ? 2 * nodes : shards, secure, oldRelease);
+        Setup setup = new Setup(seed, load, nodes, shards, secure, oldRelease);
         if (own != null) {
             return play(Scenario.valueOf(own.getFileName().toString().toUpperCase(Locale.ROOT)), setup, own);
         }

@@ -4,6 +4,7 @@ import braid.host.ComputePool;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
+import braid.host.NodeMemory;
 import braid.host.Worker;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -23,7 +24,8 @@ public final class SimHost implements Host {
     private SimProcess process;
     private boolean powered = true;
     private long clockOffsetMicros;
-    private long heapBytes = Host.super.heapBytes();
+    private long heapBytes = 1L << 30;
+    private NodeMemory memory = new NodeMemory(heapBytes);
     private Consumer<Throwable> onFailure;
 
     SimHost(World world, String name, SplittableRandom random) {
@@ -42,11 +44,12 @@ public final class SimHost implements Host {
     /** Takes effect at the next start. */
     public void setHeapBytes(long bytes) {
         heapBytes = bytes;
+        memory = new NodeMemory(bytes);
     }
 
     @Override
-    public long heapBytes() {
-        return heapBytes;
+    public NodeMemory memory() {
+        return memory;
     }
 
     @Override
@@ -118,6 +121,7 @@ public final class SimHost implements Host {
         disk.onProcessEnded();
         world.network().resetConnections(name);
         process = new SimProcess(this, random.split());
+        memory = new NodeMemory(heapBytes);
     }
 
     /** Freezes the loop and the workers, as SIGSTOP does. What falls due meanwhile runs on {@link #resume()}. */

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Runs consecutive seeds on several threads, and adds up what they did. */
 public final class Campaign {
-    /** One seed in so many also runs a {@link LossSeries}. */
+    /** One seed in so many also runs a {@link LossSeries}. One in twice as many is sure to have a loss amid moves. */
     private static final int SEEDS_PER_SERIES = 5;
 
     /** A seed that broke a promise, or crashed a node or a client. */
@@ -54,7 +54,9 @@ public final class Campaign {
 
     private void runOne(long seed) {
         try {
-            Simulation.Result result = Simulation.run(seed, story);
+            Simulation.Result result = seed % (2 * SEEDS_PER_SERIES) == 2
+                    ? Simulation.runLossAmidMoves(seed, story)
+                    : Simulation.run(seed, story);
             if (seed % SEEDS_PER_SERIES == 0) {
                 LossSeries.run(seed, story);
             } else if (seed % SEEDS_PER_SERIES == 1) {

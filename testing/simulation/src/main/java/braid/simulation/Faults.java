@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,8 @@ final class Faults {
         FLIPPED_BIT,
         DESTROYED_NODE,
         CLIENT_TROUBLE,
-        STRANDED_FRONTEND
+        STRANDED_FRONTEND,
+        MEMORY_SHORTAGE
     }
 
     /** Within seconds of a death, restarting a second node rightly stops their common shards. {@link Outage} waits for that. */
@@ -180,8 +180,8 @@ final class Faults {
     /** Returns whether every shard could lose any node: its voters have caught up, and none is absent. */
     boolean isWhole() {
         return cluster.isHealthy()
-                && IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::allVotersKnowEachOther)
-                && IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                && cluster.shardIds().allMatch(this::allVotersKnowEachOther)
+                && cluster.shardIds()
                         .mapToObj(shard -> cluster.leaderOf(shard)
                                 .orElseThrow()
                                 .node()
@@ -214,7 +214,7 @@ final class Faults {
         SimNode anyone = cluster.pick(cluster.nodes);
         SimNode victim = random.nextBoolean()
                 ? anyone
-                : cluster.leaderOf(random.nextInt(-1, cluster.plan.shards())).orElse(anyone);
+                : cluster.leaderOf(cluster.pickShard(Catalog.SHARD)).orElse(anyone);
         if (kind != Kind.EMPTY_DISK && kind != Kind.OLD_DISK && kind != Kind.FLIPPED_BIT) {
             return victim;
         }
@@ -290,6 +290,7 @@ final class Faults {
                         () -> log.accept("  in " + disk.flipRandomBit("")),
                         random.nextBoolean() ? node::restart : () -> {});
             case DESTROYED_NODE -> mayDestroy() ? until(node::destroy, () -> {}) : until(host::pause, host::resume);
+            case MEMORY_SHORTAGE -> MemoryShortage.begin(random.nextBoolean() ? cluster.nodes : List.of(node));
             case CLIENT_TROUBLE -> troubleClient(cluster.pick(clients));
             case STRANDED_FRONTEND ->
                 random.nextBoolean()

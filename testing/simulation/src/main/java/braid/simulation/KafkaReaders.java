@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The Kafka consumers of a run: some that come and go by themselves, and a group whose members crash. */
 final class KafkaReaders implements Readers {
@@ -36,7 +37,7 @@ final class KafkaReaders implements Readers {
     KafkaReaders(SimCluster cluster, Feed feed, boolean keepsAll, List<SimHost> clients, Consumer<String> log) {
         this.cluster = cluster;
         this.feed = feed;
-        this.partitions = feed.layouts().get(0).streams();
+        this.partitions = feed.topicLayout().streams();
         this.clients = clients;
         this.log = log;
         for (int i = 0; i < LONE_CONSUMERS; i++) {
@@ -144,7 +145,10 @@ final class KafkaReaders implements Readers {
 
     @Override
     public String toString() {
-        return lone + " " + members;
+        return lone + " " + members + "; not at the end: "
+                + Stream.concat(lone.stream(), members.stream().flatMap(member -> member.consumers.stream()))
+                        .filter(each -> !isAtTheEnd(each))
+                        .toList();
     }
 
     private SimKafkaConsumer consumer(int seat, int partition, long offset) {

@@ -20,7 +20,9 @@ record KafkaTeam(
         /** Moves its offset between a partition's ends, and hides the errors of fetches. */
         SARAMA,
         /** Moves its offset too, and reports only the third refused join in a row. */
-        KAFKA_GO
+        KAFKA_GO,
+        /** librdkafka with {@code group.protocol=consumer}. */
+        CONSUMER_PROTOCOL
     }
 
     static KafkaTeam of(SimCluster cluster, Feed feed, boolean seesAll) {
@@ -29,7 +31,7 @@ record KafkaTeam(
                 feed,
                 new KafkaGroupLog(cluster.history),
                 seesAll ? cluster.history.team("kafka", feed.id()) : null,
-                new long[feed.layouts().get(0).streams()],
+                new long[feed.topicLayout().streams()],
                 cluster.pick(List.of(Client.values())));
     }
 }

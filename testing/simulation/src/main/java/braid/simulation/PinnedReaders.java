@@ -2,7 +2,9 @@ package braid.simulation;
 
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
+import braid.model.Feed;
 import braid.model.Table;
+import braid.protocol.TopicAdminProtocol.GrowTable;
 import braid.simulation.check.AcknowledgedOffsets;
 import braid.testing.SimHost;
 import java.util.ArrayList;
@@ -14,6 +16,17 @@ final class PinnedReaders implements Readers {
     private final Table table;
     private final AcknowledgedOffsets offsets = new AcknowledgedOffsets();
     private final List<SimKafkaConsumer> consumers = new ArrayList<>();
+
+    /** Makes a pinned table that has gained any partitions beyond its third. */
+    static Table createTable(SimCluster cluster, String name, int partitions) {
+        Feed first = cluster.world.await(cluster.operator.admin().createPinnedTable(name, Math.min(3, partitions)));
+        Table table = first.tables().get(0).grownTo(partitions);
+        if (partitions > 3) {
+            cluster.world.await(cluster.operator.call(new GrowTable(name, first.identity(), partitions, false)));
+        }
+        cluster.remember(first.withTable(table));
+        return table;
+    }
 
     PinnedReaders(SimCluster cluster, Table table) {
         this.cluster = cluster;

@@ -4,6 +4,8 @@ import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -16,6 +18,8 @@ import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.ShardRange;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.node.Node;
@@ -37,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -47,13 +52,18 @@ final class SimCluster {
     private static final long PATIENCE_MICROS = 60_000_000;
 
     /** What a cluster is made with. */
-    record Plan(int nodes, int shards, Policy policy, Tuning tuning, int zones) {
+    record Plan(int nodes, int shards, Policy policy, Tuning tuning, int zones, boolean followsLoad) {
         Plan(int nodes, int shards, Policy policy, Tuning tuning) {
-            this(nodes, shards, policy, tuning, 0);
+            this(nodes, shards, policy, tuning, 0, false);
         }
 
         Plan inZones(int count) {
-            return new Plan(nodes, shards, policy, tuning, count);
+            return new Plan(nodes, shards, policy, tuning, count, followsLoad);
+        }
+
+        /** Lets the cluster choose its shards, and move them as its nodes and its load change. */
+        Plan followingLoad() {
+            return new Plan(nodes, Math.max(12, 2 * nodes), policy, tuning, zones, true);
         }
 
         /** The nodes take turns. */
@@ -81,6 +91,9 @@ final class SimCluster {
     final BraidClient operator;
 
     final SimHost operatorHost;
+
+    /** Prepares each node that is added, before it first starts. */
+    Consumer<SimNode> onNodeAdded = node -> {};
 
     private final Map<Integer, Feed> feeds = new TreeMap<>();
     private final Map<Integer, Long> prunedThrough = new TreeMap<>();
@@ -133,13 +146,14 @@ final class SimCluster {
                         plan.zoneOf(id),
                         founders,
                         plan.nodes,
-                        plan.shards,
+                        plan.followsLoad ? NodeConfig.FOLLOW_LOAD : plan.shards,
                         SimNode.httpAddressOf(id),
                         SimNode.kafkaAddressOf(id),
                         plan.policy,
                         plan.tuning),
                 this::watchCatalog);
         nodes.add(node);
+        onNodeAdded.accept(node);
         node.restart();
         return node;
     }
@@ -184,6 +198,25 @@ final class SimCluster {
         return prunedThrough.getOrDefault(feed, Stamps.NONE);
     }
 
+    /** Returns the catalog's shard and all others that have replicas, by the newest copy of the catalog on a running node. */
+    IntStream shardIds() {
+        return IntStream.concat(
+                        IntStream.range(Catalog.SHARD, plan.shards),
+                        nodes.stream()
+                                .filter(SimNode::isRunning)
+                                .map(node -> (CatalogCopy) node.node().context().catalog())
+                                .max(Comparator.comparing(CatalogCopy::edition))
+                                .stream()
+                                .flatMap(catalog -> catalog.holdings().stream())
+                                .mapToInt(Schema.Holding::shard))
+                .distinct();
+    }
+
+    /** Returns any of those from a number on. */
+    int pickShard(int lowest) {
+        return pick(shardIds().filter(shard -> shard >= lowest).boxed().toList());
+    }
+
     List<SimNode> replicasOf(int shard) {
         return nodes.stream()
                 .filter(node -> node.isRunning() && node.node().shards().get(shard) != null)
@@ -206,7 +239,7 @@ final class SimCluster {
 
     /** Returns whether every shard, and the catalog, has a leader and a full set of voters that are caught up. */
     boolean isHealthy() {
-        return IntStream.range(-1, plan.shards)
+        return shardIds()
                 .allMatch(shard -> leaderOf(shard)
                         .map(leader ->
                                 shardOn(leader, shard).replica().members().voters())
@@ -285,7 +318,7 @@ final class SimCluster {
                         .filter(node -> !node.isRunning())
                         .map(SimNode::name)
                         .toList());
-        for (int shard = -1; shard < plan.shards; shard++) {
+        for (int shard : shardIds().toArray()) {
             for (SimNode node : replicasOf(shard)) {
                 text.append("\n    ")
                         .append(node.name())
@@ -332,10 +365,14 @@ final class SimCluster {
                 && !shardOn(node, shard).isHeld();
     }
 
-    /** Returns what forgets the layouts that are made from now on, for when the catalog goes back to this moment. */
+    /** Returns what forgets the layouts and shards that are made from now on, for when the catalog goes back to this moment. */
     Runnable markLayouts() {
         Map<Integer, Feed> now = new TreeMap<>(feeds);
-        return () -> feeds.putAll(now);
+        ShardMap shards = history.shards();
+        return () -> {
+            feeds.putAll(now);
+            history.setShards(shards);
+        };
     }
 
     Feed remember(Feed feed) {
@@ -351,8 +388,16 @@ final class SimCluster {
                 .forEach(copy -> learn(copy, catalog.epoch()));
         look.run();
         catalog.onChange(look);
+        catalog.onShardsMoved(() -> learn(catalog.shardMap()));
         catalog.onChange(() -> datings.add(catalog.dates()));
         catalog.onChange(() -> checkId(catalog.cluster()));
+    }
+
+    private void learn(ShardMap copy) {
+        Map<Integer, ShardRange> all = new TreeMap<>();
+        history.shards().ranges().forEach(range -> all.put(range.shard(), range));
+        copy.ranges().forEach(range -> all.merge(range.shard(), range, (known, seen) -> seen.isOpen() ? known : seen));
+        history.setShards(new ShardMap(all.values()));
     }
 
     private void checkId(long seen) {

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -130,19 +132,25 @@ final class SimHttpTeam {
         private void read() {
             if (leaving) {
                 http.attempt("DELETE " + GROUP + "/workers?worker=" + id, "", left -> http.host.kill());
-                return;
+            } else {
+                read("GET /v1/feeds/" + feed.name() + "/changes", "", page -> Map.of());
             }
-            Map<Integer, Cursor> committedBefore = Map.copyOf(committed);
-            String request = "GET /v1/feeds/%s/changes?group=http-team&wait=2s&limit=%d%s"
+        }
+
+        /** {@code onAnswer} gives the checkpoints that the request itself has committed. */
+        private void read(String path, String body, Function<JsonNode, Map<Integer, Cursor>> onAnswer) {
+            Map<Integer, Cursor> committedBefore = new HashMap<>(committed);
+            String request = "%s?group=http-team&wait=2s&limit=%d%s"
                     .formatted(
-                            feed.name(),
+                            path,
                             cluster.pick(List.of(20, 1000)),
                             whole ? "&from=" + start() : "&worker=" + id + "&until_now=" + (random.nextInt(4) == 0));
             List<Write> due = workersHired == 1 && !whole ? unprocessed().toList() : List.of();
-            http.call(request, "", page -> {
+            http.call(request, body, page -> {
                 if (isRefused(page)) {
                     return;
                 }
+                raise(committedBefore, onAnswer.apply(page));
                 page.at("/commit/streams").forEach(held -> epochs.merge(streamOf(held), epochOf(held), Math::max));
                 long micros = random.nextLong(slow ? 5_000_000 : 60_000);
                 slow = false;
@@ -187,17 +195,27 @@ final class SimHttpTeam {
             String body = whole
                     ? "{\"feed\":\"%s\",\"cursor\":\"%s\"}".formatted(feed.name(), SimHttp.cursorOf(page))
                     : page.required("commit").toString();
+            Supplier<Map<Integer, Cursor>> onCommitted = () -> {
+                check(
+                        !outdated || losses.mayHaveLostCheckpoints(),
+                        "A worker committed a stream that another had been given",
+                        body);
+                page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
+                Map<Integer, Cursor> saved = new HashMap<>();
+                places.stream().map(SimHttp::cursorOf).forEach(at -> saved.put(at.stream(), at));
+                raise(committed, saved);
+                return saved;
+            };
+            if (!whole && !leaving && random.nextBoolean()) {
+                read(
+                        "POST /v1/feeds/" + feed.name() + "/next",
+                        body,
+                        next -> next.required("committed").asBoolean() ? onCommitted.get() : Map.of());
+                return;
+            }
             http.call("POST " + GROUP + "/checkpoints", body, answer -> {
                 if (!isRefused(answer)) {
-                    check(
-                            !outdated || losses.mayHaveLostCheckpoints(),
-                            "A worker committed a stream that another had been given",
-                            body);
-                    page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
-                    places.stream()
-                            .map(SimHttp::cursorOf)
-                            .forEach(at ->
-                                    committed.merge(at.stream(), at, (old, now) -> old.compareTo(now) < 0 ? now : old));
+                    var unused = onCommitted.get();
                     read();
                 }
             });
@@ -219,6 +237,10 @@ final class SimHttpTeam {
             }
             return error != null;
         }
+    }
+
+    private static void raise(Map<Integer, Cursor> checkpoints, Map<Integer, Cursor> to) {
+        to.forEach((stream, at) -> checkpoints.merge(stream, at, (old, now) -> old.compareTo(now) < 0 ? now : old));
     }
 
     private static int streamOf(JsonNode held) {

@@ -15,10 +15,13 @@ import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -48,6 +51,11 @@ final class SimKafkaConsumer {
     private final Consumer<Write> onRecord;
     private final FetchRequestData pace;
     private final int maxBytes;
+    private final @Nullable SimFetchSession session;
+
+    /** Its session has the next partition too, whose records let its own fall quiet. Negative once that is refused. */
+    private long neighbourOffset;
+
     private @Nullable String leader;
     private long offset;
     private boolean stopped;
@@ -68,6 +76,7 @@ final class SimKafkaConsumer {
         this.pace = new FetchRequestData()
                 .setMinBytes(cluster.pick(List.of(1, 1, 3_000, 1 << 20)))
                 .setMaxWaitMs(random.nextInt(100, 500));
+        this.session = random.nextBoolean() ? new SimFetchSession() : null;
         poll();
     }
 
@@ -118,6 +127,9 @@ final class SimKafkaConsumer {
                 done -> poll(),
                 refusal -> {
                     leader = null;
+                    if (session != null) {
+                        session.beginAnew();
+                    }
                     client.host.loop().schedule(SimKafkaClient.BACKOFF_MICROS, this::poll);
                 });
     }
@@ -143,7 +155,40 @@ final class SimKafkaConsumer {
         });
     }
 
+    private CompletableFuture<Void> fetchIn(SimFetchSession open, String address) {
+        Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+        if (neighbourOffset >= 0) {
+            offsets.put(
+                    new TopicPartition(
+                            feed.name(), (partition + 1) % feed.topicLayout().streams()),
+                    neighbourOffset);
+        }
+        offsets.put(new TopicPartition(feed.name(), partition), offset);
+        return client.call(
+                        address,
+                        open.request(pace, offsets, maxBytes),
+                        SimFetchSession.VERSION,
+                        FetchResponseData.class)
+                .thenAccept(reply -> {
+                    open.onReply(reply);
+                    reply.responses().forEach(topic -> topic.partitions().forEach(this::onFetchedInSession));
+                });
+    }
+
+    private void onFetchedInSession(PartitionData answer) {
+        if (answer.partitionIndex() == partition) {
+            onFetched(answer);
+        } else if (unlessRetriable(answer.errorCode()) != Errors.NONE) {
+            neighbourOffset = -1;
+        } else {
+            FetchResponse.recordsOrFail(answer).batches().forEach(batch -> neighbourOffset = batch.nextOffset());
+        }
+    }
+
     private CompletableFuture<Void> fetch(String address) {
+        if (session != null) {
+            return fetchIn(session, address);
+        }
         var asked = new FetchPartition()
                 .setPartition(partition)
                 .setFetchOffset(offset)

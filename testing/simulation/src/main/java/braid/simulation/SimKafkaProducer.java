@@ -125,8 +125,7 @@ final class SimKafkaProducer {
         int index = table.pinned()
                 ? Write.pinnedPartitionOf(cluster.history.writes().size(), table)
                 : Math.floorMod(
-                        key.hashCode(),
-                        cluster.feed(table.id()).layouts().get(0).streams());
+                        key.hashCode(), cluster.feed(table.id()).topicLayout().streams());
         Partition partition = partitions.computeIfAbsent(new TopicPartition(table, index), Partition::new);
         Write write = cluster.send(host.name() + "/" + index + "/" + partition.failures, table, key, filler);
         unanswered++;
@@ -140,6 +139,13 @@ final class SimKafkaProducer {
         if (idempotent) {
             reports.verify(cluster.history.loss());
         }
+    }
+
+    int mostRefusedBatchesInAPartition() {
+        return partitions.values().stream()
+                .mapToInt(each -> each.refusedBatches)
+                .max()
+                .orElse(0);
     }
 
     boolean isDone() {
@@ -182,6 +188,7 @@ final class SimKafkaProducer {
         private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
         private String node = client.anyNode();
         private int failures;
+        private int refusedBatches;
         private int epoch;
         private int nextSequence;
 
@@ -311,6 +318,7 @@ final class SimKafkaProducer {
                 batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
+                refusedBatches++;
                 onRefused.accept(error);
                 reports.onFinalError();
                 goOnAfter(batch);

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
 import braid.host.Disk;
+import braid.host.real.MemoryBudget;
 import braid.link.Futures;
+import braid.link.Versions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.node.Node;
@@ -29,9 +31,17 @@ final class SimNode {
     /** Whether it may stop because its folder is of another history than the founders'. */
     boolean mayMeetAnotherHistory;
 
+    /** The release that is installed, and runs from the next start. */
+    Versions release = Versions.OF_THIS_RELEASE;
+
+    /** What its operator does when it stops because its release is too old. With null, that must not happen. */
+    @Nullable
+    Runnable whenTooOld;
+
     private final World world;
     private final Consumer<Node> onStarted;
     private @Nullable Node node;
+    private @Nullable MemoryBudget budget;
     private long highestClockMillis;
 
     private boolean keptDown;
@@ -77,8 +87,10 @@ final class SimNode {
         node = null;
         host.loop().execute(() -> {
             try {
-                node = Node.start(host, config);
-                SimFrontends.open(host, node);
+                node = Node.start(host, config, null, release);
+                var shared = SimFrontends.sharedOf(host, node);
+                budget = shared.budget();
+                SimFrontends.open(host, shared);
                 onStarted.accept(node);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -107,7 +119,9 @@ final class SimNode {
                 !may
                         ? this::onFailure
                         : cause -> {
-                            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
+                            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT)
+                                    && !isInjected(cause)
+                                    && !isTooOld(cause)) {
                                 world.fail(machine.name(), cause);
                             }
                         });
@@ -153,6 +167,10 @@ final class SimNode {
 
     Node node() {
         return requireNonNull(node);
+    }
+
+    MemoryBudget budget() {
+        return requireNonNull(budget);
     }
 
     long counter(String name) {
@@ -232,11 +250,21 @@ final class SimNode {
     }
 
     private void onFailure(Throwable cause) {
+        if (isTooOld(cause)) {
+            requireNonNull(whenTooOld).run();
+            return;
+        }
         boolean wasRemoved = leaving && cause instanceof BraidException;
         boolean wasParted = mayMeetAnotherHistory && Futures.isRefusal(cause, ErrorCode.WRONG_CLUSTER);
         if (!wasRemoved && !wasParted && !isInjected(cause)) {
             world.fail(host.name(), cause);
         }
+    }
+
+    private boolean isTooOld(Throwable cause) {
+        return whenTooOld != null
+                && Futures.isRefusal(cause, ErrorCode.UNSUPPORTED_VERSION)
+                && String.valueOf(cause.getMessage()).contains("has been upgraded");
     }
 
     private static boolean isInjected(Throwable failure) {

@@ -196,6 +196,7 @@ final class SimTeam {
             // again.
             boolean restarts = why.code() == ErrorCode.NOT_FOUND && database != null && member != null;
             member = null;
+            held.clear();
             log.onStopped();
             if (restarts) {
                 join();

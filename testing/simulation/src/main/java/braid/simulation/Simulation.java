@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 public final class Simulation {
     private static final int WRITES = 1_000;
     private static final int MIN_FAULTS = 3;
+
+    /** How long ended shards stay in the runs that retire them. None of their faults lasts as long. */
+    private static final long STAY_MICROS = 20_000_000;
     /** For this long, founders only listen for a living cluster. */
     private static final long LISTENING_MICROS = 2_000_000;
 
@@ -44,7 +47,10 @@ public final class Simulation {
     private final List<SimHost> clients = new ArrayList<>();
     private final List<SimReader> readers = new ArrayList<>();
 
-    private Simulation(long seed, Consumer<String> story) {
+    private final boolean isLossAmidMoves;
+
+    private Simulation(long seed, boolean isLossAmidMoves, Consumer<String> story) {
+        this.isLossAmidMoves = isLossAmidMoves;
         this.world = new World(seed);
         this.random = world.random();
         this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
@@ -54,7 +60,12 @@ public final class Simulation {
 
     /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
     public static Result run(long seed, Consumer<String> story) {
-        return new Simulation(seed, story).run();
+        return new Simulation(seed, false, story).run();
+    }
+
+    /** Does the same, but always with many moves of partitions, and a restore or a forced recovery. */
+    static Result runLossAmidMoves(long seed, Consumer<String> story) {
+        return new Simulation(seed, true, story).run();
     }
 
     private Result run() {
@@ -62,8 +73,9 @@ public final class Simulation {
         world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
         world.network().setBufferBytes(pick(1_000, 16_000, 1 << 20));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
+        boolean retires = cluster.plan.tuning().endedStayMicros() == STAY_MICROS;
         // Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
-        boolean lengthy = random.nextInt(25) == 0;
+        boolean lengthy = !retires && random.nextInt(25) == 0;
         Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
             world.runFor(Math.max(LISTENING_MICROS, initAfterMicros));
@@ -74,14 +86,21 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5))))
-                        .tables()
-                        .get(0));
+                PinnedReaders.createTable(cluster, "events", pick(1, 2, 5)));
         Feed changes =
                 cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
+        ShortLivedTables shortLived = !isLossAmidMoves && !cluster.plan.trims() && random.nextInt(3) == 0
+                ? new ShortLivedTables(cluster, log)
+                : null;
+        // Its model knows of no lost history.
+        List<CompactedTopic> compacted = (cluster.plan.trims() || shortLived != null) && random.nextBoolean()
+                ? List.of(CompactedTopic.random(cluster, log))
+                : List.of();
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
+        List<SnapshotReaders> copies =
+                random.nextBoolean() ? List.of(new SnapshotReaders(cluster, changes, clients)) : List.of();
         Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));
@@ -98,8 +117,14 @@ public final class Simulation {
         // It takes many moves before old layouts go while readers still have cursors in them.
         scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(cluster.plan.trims() ? pick(0, 1, 4) : 0, stormMicros, operator::changeRetention);
+        scatter(
+                cluster.plan.trims() ? pick(0, 1, 4) : 0,
+                stormMicros,
+                () -> ShortLivedTables.raiseOrReset(cluster, cluster.pick(tables), log));
+        RangeMoves moves = new RangeMoves(cluster, random, log);
+        scatter((isLossAmidMoves || retires) ? pick(6, 15, 30) : pick(0, 0, 2, 6, 15), stormMicros, moves::moveSome);
         // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
-        boolean disastrous = !cluster.plan.trims() && random.nextInt(3) == 0;
+        boolean disastrous = isLossAmidMoves || (!cluster.plan.trims() && shortLived == null && random.nextBoolean());
         if (!disastrous) {
             scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
             scatter(pick(0, 1), stormMicros, operator::addFeed);
@@ -110,6 +135,13 @@ public final class Simulation {
         others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
+        if (shortLived != null) {
+            others.add(shortLived);
+            scatter(20, stormMicros, shortLived::writeSome);
+        }
+        others.addAll(copies);
+        others.addAll(compacted);
+        compacted.forEach(topic -> scatter(20, stormMicros, topic::writeSome));
         others.add(new HttpReaders(cluster, changes, clients));
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -135,6 +167,16 @@ public final class Simulation {
             new Relocation(cluster, faults, traffic, log).run();
         }
 
+        if (retires) {
+            log.accept("idling while ended shards are retired");
+            faults.heal();
+            world.runFor(random.nextLong(STAY_MICROS / 2, STAY_MICROS * 3 / 2));
+            traffic.schedule(WRITES / 5, AFTERMATH_MICROS).forEach(burst -> world.schedule(burst, faults::strike));
+            scatter(pick(0, 3), AFTERMATH_MICROS, moves::moveSome);
+            others.forEach(each -> scatter(pick(0, 6), AFTERMATH_MICROS, each::disturb));
+            world.runFor(AFTERMATH_MICROS);
+        }
+
         log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
@@ -146,8 +188,17 @@ public final class Simulation {
         if (cluster.plan.trims()) {
             new StandingGroup(cluster).run();
         }
+        if (shortLived != null) {
+            shortLived.verify();
+        }
+        await(
+                "all reserved memory to come back",
+                () -> MemoryShortage.reservedIn(cluster).isEmpty(),
+                () -> MemoryShortage.reservedIn(cluster).toString());
         traffic.verify();
         pinned.verify();
+        compacted.forEach(CompactedTopic::verify);
+        copies.forEach(SnapshotReaders::verify);
         cluster.verify();
         return new Result(
                 world.fingerprint(),
@@ -159,6 +210,8 @@ public final class Simulation {
     }
 
     private void checkThatAllHeals(Traffic traffic, Feed changes) {
+        await("every move of partitions to end", () -> RangeMoves.areDone(cluster), cluster::toString);
+        RangeMoves.verify(cluster);
         await("every replica to catch up", cluster::isHealthy, cluster::toString);
         traffic.schedule(1, 1);
         world.runFor(1);
@@ -204,7 +257,7 @@ public final class Simulation {
     private Plan randomPlan() {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();
-        Policy policy = switch (random.nextInt(6)) {
+        Policy policy = switch (isLossAmidMoves ? -1 : random.nextInt(6)) {
             case 0, 1 -> new Policy(Duration.ofSeconds(pick(1, 3)), 0, replaceAfter);
             case 2 -> new Policy(forEver, pick(8_000, 30_000), replaceAfter);
             default -> new Policy(forEver, 0, replaceAfter);
@@ -220,7 +273,12 @@ public final class Simulation {
         boolean large = random.nextInt(30) == 0;
         // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
         tuning = tuning.withFanOut(pick(2, 32, 32, 32));
-        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
+        tuning = (!policy.retention().equals(forEver) && random.nextInt(4) == 0)
+                ? tuning.retiringAfter(STAY_MICROS)
+                : tuning;
+        Plan plan = new Plan(
+                large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
+        return random.nextBoolean() ? plan.followingLoad() : plan;
     }
 
     static Tuning tuning(

@@ -10,7 +10,6 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.PartitionIds;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.JoinedAfter;
@@ -78,9 +77,7 @@ final class StandingGroup {
                 .filter(write -> feed.tables().contains(write.table()))
                 .filter(write -> feed.prefixes().isEmpty()
                         || feed.prefixes().stream().anyMatch(write.key().text()::startsWith))
-                .anyMatch(write -> write.position().stamp()
-                        <= trimmedThrough(write.table()
-                                .shardOf(PartitionIds.partition(write.position().partition()))));
+                .anyMatch(write -> write.position().stamp() <= trimmedThrough(write.shard()));
     }
 
     private long trimmedThrough(int shard) {

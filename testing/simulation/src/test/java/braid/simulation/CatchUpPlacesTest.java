@@ -28,8 +28,9 @@ class CatchUpPlacesTest extends Story {
     void startWithAQuietStream() {
         start(3, 1, 10, 1);
         writes = IntStream.range(0, READERS + 1).mapToObj(i -> save("key" + i)).toList();
-        awaitCaughtUp(reader(0).via(followerOf(0)).open());
-        merger = leaderOf(0);
+        pass(2); // A relay merges for itself only what is recent.
+        awaitCaughtUp(reader(0).via(leaderOf(0)).open());
+        merger = followerOf(0);
         assertThat(merger.counter("mergers")).isEqualTo(1);
         pass(2);
     }

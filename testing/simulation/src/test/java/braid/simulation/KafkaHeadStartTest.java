@@ -20,6 +20,8 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -64,11 +66,11 @@ final class KafkaHeadStartTest extends Story {
 
         assertThat(earliest()).isEqualTo(10);
 
-        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(commit(12)).isEqualTo(Errors.POLICY_VIOLATION);
     }
 
     @Test
-    void leaderThatCannotKnowWhatTheMemberWasGivenStopsIt() {
+    void leaderThatHasRestartedSinceStopsIt() {
         readWhileTheRecordsLapse();
         assertThat(earliest()).isEqualTo(10);
 
@@ -77,7 +79,7 @@ final class KafkaHeadStartTest extends Story {
         awaitHealth();
         awaitBeginningAt(10, Goal.EARLIEST);
 
-        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(commit(12)).isEqualTo(Errors.POLICY_VIOLATION);
         assertThat(beginning(Goal.FIRST_KEPT)).isZero();
     }
 
@@ -96,12 +98,48 @@ final class KafkaHeadStartTest extends Story {
             world.runFor(Duration.ofMillis(200));
             answer = commit(12);
         }
-        assertThat(answer).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(answer).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+
+    @Test
+    void soDoesOneWhoseBeginningLiesBeforeTheLastLeaders() {
+        skipAndFailOverToAnEarlierBeginning();
+
+        assertThat(commit(12)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+
+    @Test
+    void alsoIfAClientOfTheSameNameIsThenGivenTheEarlierBeginning() {
+        skipAndFailOverToAnEarlierBeginning();
+        assertThat(earliest()).isZero();
+
+        assertThat(commit(12)).isEqualTo(Errors.POLICY_VIOLATION);
+    }
+
+    @Test
+    void butAMemberThatJoinsAfterwardsReadsFromThere() {
+        skipAndFailOverToAnEarlierBeginning();
+        var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member);
+        assertThat(call(leave, 1, LeaveGroupResponseData.class).errorCode()).isZero();
+
+        join();
+        assertThat(earliest()).isZero();
+
+        assertThat(commit(6)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void memberThatTheTrimOvertakesIsStopped() {
+        readWhileTheRecordsLapse();
+
+        awaitBeginningAt(10, Goal.FIRST_KEPT);
+
+        assertThat(heartbeats()).contains(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(commit(12)).isEqualTo(Errors.POLICY_VIOLATION);
     }
 
     /** History does not age while its node is down, so the two replicas that remain do not agree that it has passed retention. */
-    @ExpectedToFail
-    void soDoesOneWhoseBeginningLiesBeforeTheLastLeaders() {
+    private void skipAndFailOverToAnEarlierBeginning() {
         readWhileTheRecordsLapse(() -> {
             SimNode follower = cluster.nodes.get((leader() + 1) % 3);
             pass(600);
@@ -116,20 +154,7 @@ final class KafkaHeadStartTest extends Story {
         leader.host.kill();
         pass(10);
         bootstrapNode = (cluster.nodes.indexOf(leader) + 1) % 3;
-
-        Errors answer = commit(12);
-        assertThat(answer).isIn(Errors.NONE, Errors.TOPIC_AUTHORIZATION_FAILED);
-        assertThat(answer).as(ExpectedToFail.SYMPTOM).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
-    }
-
-    @Test
-    void memberThatTheTrimOvertakesIsStopped() {
-        readWhileTheRecordsLapse();
-
-        awaitBeginningAt(10, Goal.FIRST_KEPT);
-
-        assertThat(heartbeats()).contains(Errors.REBALANCE_IN_PROGRESS);
-        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(beginning(Goal.EARLIEST)).isZero();
     }
 
     private int leader() {

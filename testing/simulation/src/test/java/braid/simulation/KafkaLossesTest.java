@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.group.GroupRouter;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
@@ -77,6 +80,26 @@ final class KafkaLossesTest extends Story {
         assertThat(team.committed()[0]).isEqualTo(2);
         await(() -> team.committed()[0] > LEAST_JUMP);
         cluster.history.settle(readToEnd(reader()).readingOf(View.WHOLE_FEED), 0);
+    }
+
+    /** Release 0.5.0 did not store when members had joined, nor whether they see the errors of fetches. */
+    @Test
+    void membersInTheBackupOfAnEarlierReleaseMustJoinAgain() {
+        startReading(Client.LIBRDKAFKA);
+        KafkaGroup running = world.await(cluster.operator.call(new ReadKafkaGroup(GROUP)));
+        KafkaGroup old = new KafkaGroup(0, running.members(), running.offsets(), running.state());
+        var ticket = world.await(cluster.operator.call(new GetGroupTicket("old")));
+        world.await(cluster.operator.call(new WriteKafkaGroup("old", old, ticket)));
+        var copies = backUp();
+        cluster.history.expectRestore().onHistoryEnded();
+        restore(copies, Duration.ZERO);
+        put();
+
+        KafkaGroup restored = world.await(cluster.operator.call(new ReadKafkaGroup("old")));
+
+        assertThat(running.members()).isNotEmpty();
+        assertThat(restored.offsets()).isNotEmpty();
+        assertThat(restored.members()).isEmpty();
     }
 
     /** Spark plans a batch of limited size by adding to the offset that it has reached. */

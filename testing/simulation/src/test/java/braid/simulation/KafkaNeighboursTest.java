@@ -2,11 +2,17 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.ChangeFormat;
 import braid.model.Table;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.Produced;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -45,6 +51,34 @@ final class KafkaNeighboursTest extends Story {
         assertThat(await(answer::isDone)).isLessThan(Duration.ofSeconds(1));
         assertThat(world.await(answer).errorCode()).isEqualTo(Errors.NONE.code());
         cluster.replicasOf(1).forEach(node -> node.host.disk().setStalled(false));
+    }
+
+    @Test
+    void aLightIdempotentProducerDoesNotWaitBehindAnotherTablesFlood() {
+        start(3, 2, 20, 1);
+        int blobs = cluster.createTable("blobs", 20, "").id();
+        world.await(produce(0, record(1, 0, 0, 0, 0)));
+        ByteWriter blob = new ByteWriter();
+        ChangeFormat.writeRecord(
+                blob, Bytes.utf8("key"), 0, Bytes.of(new byte[1_000_000]), Bytes.EMPTY, Bytes.EMPTY, 0);
+        List<CompletableFuture<Produced>> flood = IntStream.range(2, 18)
+                .mapToObj(producer -> produce(0, new ProducerBatch(blobs, 0, producer, 0, 0, 1, blob.view())))
+                .toList();
+        world.await(flood.get(0));
+
+        world.await(produce(0, record(1, 0, 1, 0, 0)));
+
+        assertThat(flood.stream().filter(CompletableFuture::isDone).count()).isLessThan(8);
+    }
+
+    private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
+        return cluster.operator.call(new Produce(section, List.of(batch)));
+    }
+
+    private ProducerBatch record(long producer, int epoch, int sequence, int shard, long timestamp) {
+        ByteWriter record = new ByteWriter();
+        ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(shard)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
+        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view());
     }
 
     private SimKafkaClient client(String name) {

@@ -410,7 +410,13 @@ class KafkaProducersTest {
 
         for (SimKafkaProducer producer : producers) {
             assertThat(producer.failed).isNotEmpty();
-            assertWritesGoOn(producer);
+            // If an intake has lost its marks, a Java producer fails five batches for each node in every partition.
+            // It fails as many again if it changes nodes so often that their traces are dropped, and the five under
+            // way.
+            int inDoubt = 5 * cluster.nodes.size();
+            assertWritesGoOn(producer, library == Library.JAVA ? inDoubt : 6);
+            assertThat(producer.mostRefusedBatchesInAPartition())
+                    .isLessThanOrEqualTo(library == Library.JAVA ? 2 * inDoubt + 5 : inDoubt);
         }
         List<Change> changes = read();
         assertEachKeyInOrder(changes);
@@ -590,8 +596,12 @@ class KafkaProducersTest {
 
     /** Each partition may fail six times first. */
     private void assertWritesGoOn(SimKafkaProducer producer) {
+        assertWritesGoOn(producer, 6);
+    }
+
+    private void assertWritesGoOn(SimKafkaProducer producer, int failuresFirst) {
         List<Write> last = List.of();
-        for (int attempt = 0; attempt < 7; attempt++) {
+        for (int attempt = 0; attempt <= failuresFirst; attempt++) {
             last = IntStream.range(0, KEYS)
                     .mapToObj(key -> producer.write(orders, producer.host.name() + "-" + key, "value"))
                     .toList();

@@ -4,8 +4,6 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Tuning;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;
@@ -20,9 +18,8 @@ import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
-/** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
+/** The known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
     @ExpectedToFail
     void anIdleCursorResumesAfterAnyNumberOfDroppedHandOffs() {
@@ -106,46 +103,6 @@ class KnownIssuesTest extends Story {
         assertThat(read(ReadOptions.feed("changes").untilNow()).size())
                 .as(SYMPTOM)
                 .isIn(0, 2);
-    }
-
-    @ExpectedToFail
-    void aLightIdempotentProducerDoesNotWaitBehindAnotherTablesFlood() {
-        start(3, 2, 20, 1);
-        int blobs = cluster.createTable("blobs", 20, "").id();
-        world.await(produce(0, record(1, 0, 0, 0, 0)));
-        ByteWriter blob = new ByteWriter();
-        ChangeFormat.writeRecord(
-                blob, Bytes.utf8("key"), 0, Bytes.of(new byte[1_000_000]), Bytes.EMPTY, Bytes.EMPTY, 0);
-        List<CompletableFuture<Produced>> flood = IntStream.range(2, 18)
-                .mapToObj(producer -> produce(0, new ProducerBatch(blobs, 0, producer, 0, 0, 1, blob.view())))
-                .toList();
-        await(flood.get(0)::isDone);
-
-        world.await(produce(0, record(1, 0, 1, 0, 0)));
-
-        assertThat(flood.stream().filter(CompletableFuture::isDone).count())
-                .as(SYMPTOM)
-                .isLessThan(8);
-    }
-
-    @ExpectedToFail
-    void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
-        start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
-        cluster.createTable("quiet", 20, "");
-        cluster.nodes.forEach(node -> network.hinder(node.name(), 0, 3_000_000));
-        String value = world.noise(100_000);
-        for (int i = 0; i < 100; i++) {
-            var flood = cluster.client(cluster.newHost("flood")).writer();
-            for (int write = 0; write < 4; write++) {
-                var unused = flood.put("orders", keyIn(write % 2), value);
-            }
-        }
-        pass(5);
-
-        var small = cluster.operator.writer().put("quiet", "key", "value");
-        pass(20);
-
-        assertThat(small).as(SYMPTOM).isCompleted();
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {

@@ -10,7 +10,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.shard.DateProtocol.SetCeiling;
-import braid.shard.ShardProtocol.Close;
+import braid.shard.MoveProtocol;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,7 +74,7 @@ final class OneTimeTest extends Story {
         startADayAhead(3);
         boolean[] leapt = {false};
         network.intercept((from, to, envelope, wire) -> {
-            if (envelope.message() instanceof Close && !leapt[0]) {
+            if (envelope.message() instanceof MoveProtocol.CloseLog && !leapt[0]) {
                 leapt[0] = true;
                 leaderOf(Catalog.SHARD).setClockOffset(Duration.ofDays(2));
                 world.schedule(500_000, () -> setAllClocks(0));

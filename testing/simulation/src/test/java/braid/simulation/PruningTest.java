@@ -9,12 +9,16 @@ import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.protocol.AdminProtocol.Shape;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.Wish;
+import braid.shard.ShardProtocol.Earliest;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
+import braid.wire.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +70,30 @@ class PruningTest extends Story {
         assertThat(readToEnd(reader(3).after(cursor)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         Write fresh = save(keyOfStream(3));
         assertThat(readToEnd(reader(3)).changes).containsExactly(fresh);
+    }
+
+    @Test
+    void alsoIfItsShardIsFirstTrimmedWhileTheLayoutsAreCounted() {
+        long[] countedAtMicros = {0};
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof CountKept) {
+                countedAtMicros[0] = world.nowMicros();
+            }
+            // Until a round has counted, shard 3 says that it has trimmed nothing.
+            boolean isEarly = envelope.message() instanceof Earliest asked
+                    && asked.shard() == 3
+                    && world.nowMicros() - countedAtMicros[0] > 200_000;
+            forward.accept(isEarly ? new Envelope(envelope.call(), new Earliest(3, PartitionSet.NONE)) : envelope, 0);
+        });
+        Cursor cursor = readToEnd(reader(0)).lastCursor();
+        world.await(move(keyOfStream(3), 0));
+        save(keyOfStream(3));
+        world.await(move(keyOfStream(3), 3));
+        pruneAll();
+
+        assertThat(readToEnd(reader(0).after(cursor)).failure())
+                .extracting("code")
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     @Test

@@ -13,18 +13,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RepackingTest extends Story {
-    /** The pages add up to several windows of credit. */
+    /** Each entry fills a window, so the leader compresses it. The pages add up to several windows of credit. */
     @ParameterizedTest
     @CsvSource({"2,ZSTD", "12,LZ4"})
     void manyReadersOfABusyShardGetWhatIsQuickToExpand(int teams, Codec expected) {
-        start(new Plan(1, 1, Policy.DEFAULT, tuning(1 << 20, 4, 64 << 10, 16 << 20)), 20, 1);
+        start(new Plan(1, 1, Policy.DEFAULT, tuning(64 << 10, 4, 64 << 10, 16 << 20)), 20, 1);
         SimReader[] readers = Stream.generate(this::team).limit(teams).toArray(SimReader[]::new);
         Stream.of(readers).forEach(SimReader::open);
         pass(1);
         Set<Codec> seen = EnumSet.noneOf(Codec.class);
         network.intercept((from, to, envelope, forward) -> {
             if (envelope.message() instanceof Deliver deliver) {
-                deliver.page().pieces().forEach(piece -> seen.add(Codec.of(piece.packing() - 1)));
+                deliver.pages().stream()
+                        .flatMap(page -> page.pieces().stream())
+                        .forEach(piece -> seen.add(Codec.of(piece.packing() - 1)));
             }
             forward.accept(envelope, 0);
         });

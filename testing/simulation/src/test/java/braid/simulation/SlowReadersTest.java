@@ -76,13 +76,13 @@ class SlowReadersTest extends Story {
         readEverythingSlowly();
     }
 
-    @ExpectedToFail
+    @Test
     void andSoDoesItsSlowReadersCatchingUp() {
         burstBesideAStalledShard();
 
         readEverythingSlowly();
 
-        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isBetween(1L << 20, RINGS + HEAP / 2);
+        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
     }
 
     private void burstBesideAStalledShard() {
@@ -104,7 +104,7 @@ class SlowReadersTest extends Story {
         stalled.forEach(node -> node.host.resume());
     }
 
-    @ExpectedToFail
+    @Test
     void readersOfOverAThousandFeedsKeepWithinTheHeap() {
         startWithSmallHeaps(1);
         writeHistory(20, 30_000);
@@ -115,7 +115,8 @@ class SlowReadersTest extends Story {
             watchFor(300);
         }
 
-        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isLessThan(HEAP);
+        assertThat(mostHeld).isLessThan(HEAP / 2);
+        assertThat(read.values()).noneMatch(List::isEmpty);
     }
 
     private void writeHistory(int changes, int bytes) {

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
  */
 final class Stopwatch {
     private static final long WRITES_APART_MICROS = 10_000;
+    private static final int NOISY_VALUES = 512;
 
     private static final class Timed {
         final long sentAt;
@@ -40,6 +41,8 @@ final class Stopwatch {
     private final List<SimWriter> writers;
     private final Map<Write, Timed> timed = new HashMap<>();
     private final List<Write> unacknowledged = new ArrayList<>();
+    private String noise = "";
+    private int written;
 
     Stopwatch(Story story, int writers, int teams) {
         this.story = story;
@@ -49,6 +52,11 @@ final class Stopwatch {
                 .toList();
         IntStream.range(0, teams).forEach(i -> new Team());
         write();
+    }
+
+    /** Adds so many bytes, which hardly compress, to each value from now on. */
+    void enlargeValuesBy(int bytes) {
+        noise = story.world.noise(NOISY_VALUES * bytes);
     }
 
     /** Lets some time pass, and returns the longest wait in it. Writes that still wait count with their wait so far. */
@@ -74,11 +82,17 @@ final class Stopwatch {
         unacknowledged.removeIf(Write::isAcknowledged);
         for (SimWriter writer : writers) {
             Write write =
-                    writer.write(story.orders, "key" + story.world.random().nextInt(), "value");
+                    writer.write(story.orders, "key" + story.world.random().nextInt(), "value" + nextNoise());
             timed.put(write, new Timed(story.world.nowMicros(), 1 + teams));
             unacknowledged.add(write);
         }
         story.world.schedule(WRITES_APART_MICROS, this::write);
+    }
+
+    private String nextNoise() {
+        int bytes = noise.length() / NOISY_VALUES;
+        int start = written++ % NOISY_VALUES * bytes;
+        return noise.substring(start, start + bytes);
     }
 
     private void onStep(Write write) {

@@ -12,12 +12,17 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.shard.MoveProtocol.CloseLog;
+import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards are trimmed to different stamps, and the earliest change of each is still read. */
 class UnevenTrimsTest extends Story {
@@ -42,6 +47,38 @@ class UnevenTrimsTest extends Story {
         assertThat(earliestOffset().beginning())
                 .as("only the trimmed change lies before it")
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKafkaConsumerIsRefusedIfAShardThatWasOutOfReachHasSavedBelowThem(boolean itsLeaderDies) {
+        saveFiveBelowATrimmedStamp();
+        if (itsLeaderDies) {
+            leaderOf(0).host.kill();
+            pass(3);
+        }
+
+        assertThat(earliestOffset().stranded()).isEqualTo(5);
+        assertKafkaIsRefusedFromEarliest();
+
+        pass(25);
+        assertThat(earliestOffset().beginning()).isEqualTo(6);
+    }
+
+    @Test
+    void alsoOnceAllReplicasOfThatShardHaveRestartedTogether() {
+        saveFiveBelowATrimmedStamp();
+        List<SimNode> lagging = cluster.replicasOf(0);
+        lagging.forEach(node -> node.host.kill());
+        lagging.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(readToEnd(reader()).changes).hasSize(5);
+
+        assertThat(earliestOffset().stranded()).isEqualTo(5);
+        assertKafkaIsRefusedFromEarliest();
+
+        pass(25);
+        assertThat(earliestOffset().beginning()).isEqualTo(6);
     }
 
     @Test
@@ -200,11 +237,32 @@ class UnevenTrimsTest extends Story {
 
     private void trimAChangeFromTheFuture(int streams) {
         start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, streams);
+        saveAChangeInTheFuture();
+        pass(30);
+    }
+
+    private void saveFiveBelowATrimmedStamp() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof ReadClosedStamp
+                    || envelope.message() instanceof Close
+                    || envelope.message() instanceof CloseLog)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        saveAChangeInTheFuture();
+        await(() -> trimmedThroughIn(1) > 0);
+        save(5, i -> keyIn(0));
+        assertThat(SimCluster.shardOn(leaderOf(0), 0).closedStamp()).isLessThan(trimmedThroughIn(1));
+        network.intercept(null);
+        pass(1);
+    }
+
+    private void saveAChangeInTheFuture() {
         List<SimNode> fast = cluster.replicasOf(1);
         fast.forEach(node -> node.setClockOffset(Duration.ofMinutes(10)));
         pass(1);
         save(keyIn(1));
         fast.forEach(node -> node.setClockOffset(Duration.ZERO));
-        pass(30);
     }
 }

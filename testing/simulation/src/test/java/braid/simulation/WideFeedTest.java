@@ -19,6 +19,7 @@ class WideFeedTest extends Story {
     @Test
     void afterManyResizes() {
         start(3, 12, 40_000, 500);
+        world.await(cluster.operator.admin().keepLatest("orders"));
         for (int i = 0; i < 100; i++) {
             world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(i % 2 == 0 ? 400 : 500)));
         }

@@ -27,7 +27,9 @@ import braid.model.View;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.StatsProtocol.GetStats;
+import braid.protocol.StatsProtocol.GetTrace;
 import braid.protocol.StatsProtocol.Stats;
+import braid.protocol.StatsProtocol.Trace;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +71,7 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private volatile boolean hasRemovedNodes;
     private HttpReader.@Nullable Form httpForm;
     private List<Address> httpServers = List.of();
 
@@ -101,6 +104,10 @@ public final class BraidTarget implements Target {
             loops.close();
             throw e;
         }
+    }
+
+    public void keepLatest() {
+        mainFeed.tables().forEach(table -> client.await(admin.keepLatest(table.name())));
     }
 
     /** Makes the teams read over HTTP. To be called before any of them starts. */
@@ -188,6 +195,19 @@ public final class BraidTarget implements Target {
     }
 
     @Override
+    public Map<String, long[]> traces(List<String> servers) {
+        Map<String, CompletableFuture<Trace>> asked = new TreeMap<>();
+        servers.forEach(address -> asked.put(address, nodeCalls.call(address, new GetTrace(), 0)));
+        Map<String, long[]> traces = new TreeMap<>();
+        asked.forEach((address, reply) -> traces.put(
+                address,
+                reply.thenApply(Trace::rounds)
+                        .exceptionally(down -> new long[0])
+                        .join()));
+        return traces;
+    }
+
+    @Override
     public void inflict(List<Integer> nodes, WorkloadEvent.Switched fault) {
         var request = owned().orderFor(nodes, fault);
         client.await(Futures.all(nodes.stream()
@@ -217,10 +237,17 @@ public final class BraidTarget implements Target {
 
     @Override
     public void removeNodes(List<Integer> nodes) {
-        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
-        for (int node : nodes) {
-            client.await(admin.remove(node));
-            owned().apply(WorkloadEvent.Step.KILL, node);
+        hasRemovedNodes = true;
+        BraidClient operator = connect(loops.control());
+        try {
+            operator.await(
+                    Futures.all(nodes.stream().map(operator.admin()::drain).toList()));
+            for (int node : nodes) {
+                operator.await(operator.admin().remove(node));
+                owned().apply(WorkloadEvent.Step.KILL, node);
+            }
+        } finally {
+            operator.abort();
         }
     }
 
@@ -257,7 +284,7 @@ public final class BraidTarget implements Target {
 
     private BraidClient connect(NettyLoop loop) {
         return BraidClient.builder()
-                .servers(access.servers)
+                .servers(local != null && hasRemovedNodes ? local.runningServers() : access.servers)
                 .token(access.token)
                 .timeout(PATIENCE)
                 .refuseWhenFull()

@@ -44,7 +44,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         /** Compressed lines. */
         GZIP,
         PAGES,
-        /** Pages of the streams that a group gives each worker, and a commit after each. */
+        /** Pages of the streams that a group gives each worker, each asked for with the commit of the one before. */
         WORKERS;
 
         boolean isPaged() {
@@ -69,7 +69,6 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     private final Channel channel;
     private String from;
     private String worker = "";
-    private boolean posting;
     private byte[] reading = {};
     private boolean refused;
     private boolean ended;
@@ -145,7 +144,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         if (ended && (refused || !form.isPaged())) {
             throw new IOException("The answer ended: " + unread.toString(UTF_8));
         }
-        if (ended && posting) {
+        if (ended && form == Form.WORKERS && worker.isEmpty()) {
             worker = JsonChanges.MAPPER
                     .readTree(unread.toString(UTF_8))
                     .path("worker")
@@ -184,7 +183,6 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
 
     private void send(Channel through, HttpMethod method, String path, String body) {
         ended = false;
-        posting = method.equals(HttpMethod.POST);
         HttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.copiedBuffer(body, US_ASCII));
         request.headers()
@@ -222,7 +220,8 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                 }
             });
         } else if (ended && form == Form.WORKERS) {
-            post(channel, "checkpoints", changes.commit());
+            String query = "group=" + source.group + "&worker=" + worker + "&limit=100000";
+            send(channel, HttpMethod.POST, "/v1/feeds/" + source.feed + "/next?" + query, changes.commit());
         } else if (ended) {
             from = new String(changes.cursor(), US_ASCII);
             ask(channel);

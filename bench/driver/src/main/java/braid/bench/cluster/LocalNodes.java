@@ -3,6 +3,7 @@ package braid.bench.cluster;
 import braid.bench.system.Processes;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadEvent;
+import braid.client.BraidClient;
 import braid.host.faults.FaultProtocol;
 import braid.host.tls.Credentials;
 import braid.link.LinkProtocol.Done;
@@ -10,12 +11,15 @@ import braid.link.Request;
 import braid.local.ClusterPlan;
 import braid.local.Folders;
 import braid.local.LocalCluster;
+import braid.local.Program;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.UpgradeProtocol.Upgraded;
 import braid.server.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNodes implements Processes, AutoCloseable {
     private final LocalCluster cluster;
     private final Set<Integer> shouldRun = new ConcurrentSkipListSet<>();
+    private final Set<Integer> onNextRelease = new ConcurrentSkipListSet<>();
     private boolean ended;
     private volatile boolean keepsLogs;
     private volatile boolean keepsData;
@@ -40,17 +46,24 @@ public final class LocalNodes implements Processes, AutoCloseable {
      *
      * @param folder null for a temporary one
      * @param settings lines of every node's configuration
+     * @param nextRelease the jar that a roll to the next release starts
      */
     public record Options(
-            @Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions, boolean secured) {
+            @Nullable Path folder,
+            int port,
+            Map<String, String> settings,
+            List<String> javaOptions,
+            boolean secured,
+            @Nullable Path nextRelease) {
         public static final Options DEFAULT = new Options(null, ClusterPlan.ANY_PORT, Map.of(), List.of());
 
         public Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
-            this(folder, port, settings, javaOptions, false);
+            this(folder, port, settings, javaOptions, false, null);
         }
     }
 
     public LocalNodes(Workload workload, Options options) throws IOException {
+        Program next = nextRelease(workload, options.nextRelease);
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put(Settings.RETENTION.name(), Math.round(workload.retention() * 1000) + "ms");
         if (workload.has(WorkloadEvent.Switched.class)) {
@@ -62,6 +75,11 @@ public final class LocalNodes implements Processes, AutoCloseable {
             throw new BraidException(
                     ErrorCode.FOLDER_IN_USE, folder + " holds a cluster, and a run needs a new one. Choose another.");
         }
+        int added = workload.events().stream()
+                .mapToInt(event -> event.action() instanceof WorkloadEvent.AddNodes more ? more.count() : 0)
+                .sum();
+        List<String> javaOptions = new ArrayList<>(LocalCluster.optionsForOneOf(workload.nodes() + added));
+        javaOptions.addAll(options.javaOptions);
         try {
             cluster = LocalCluster.up(
                     folder,
@@ -69,7 +87,8 @@ public final class LocalNodes implements Processes, AutoCloseable {
                             .withPort(options.port)
                             .withSettings(settings)
                             .withSecurity(options.secured)
-                            .withJavaOptions(options.javaOptions));
+                            .withPrograms(node -> onNextRelease.contains(node) ? next : Program.current())
+                            .withJavaOptions(javaOptions));
         } catch (RuntimeException e) {
             if (options.folder == null) {
                 Folders.delete(folder);
@@ -80,8 +99,27 @@ public final class LocalNodes implements Processes, AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
+    private static Program nextRelease(Workload workload, @Nullable Path jar) {
+        if (workload.events().stream()
+                .noneMatch(event -> event.action() instanceof WorkloadEvent.Roll roll && roll.toNext())) {
+            return Program.current();
+        }
+        if (jar == null || !Files.isRegularFile(jar)) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The workload rolls to the next release. Name its braid.jar with --next-release.");
+        }
+        return new Program(jar.toAbsolutePath().toString(), Map.of());
+    }
+
     public String servers() {
         return cluster.servers();
+    }
+
+    /** Returns the addresses of the nodes that no event has stopped or removed, or of all while every one is stopped. */
+    String runningServers() {
+        String running = shouldRun.stream().map(this::address).collect(Collectors.joining(","));
+        return running.isEmpty() ? servers() : running;
     }
 
     public String httpAddress(int node) {
@@ -135,11 +173,33 @@ public final class LocalNodes implements Processes, AutoCloseable {
     }
 
     @Override
-    public void setPaused(int node, boolean paused) {
-        if (paused) {
-            cluster.pause(node);
+    public void replace(int node, boolean withNext, boolean byKill) {
+        cluster.awaitReady();
+        shouldRun.remove(node);
+        if (byKill) {
+            cluster.kill(node);
         } else {
-            cluster.resume(node);
+            cluster.stop(node);
+        }
+        if (withNext) {
+            onNextRelease.add(node);
+        } else {
+            onNextRelease.remove(node);
+        }
+        apply(WorkloadEvent.Step.RESTART, node);
+        cluster.awaitReady();
+    }
+
+    @Override
+    public void finishUpgrade() {
+        try (BraidClient client = BraidClient.builder()
+                .servers(runningServers())
+                .credentials(credentials())
+                .build()) {
+            Upgraded change = client.await(client.admin().upgradeCluster());
+            if (change.to() == change.from()) {
+                throw new IllegalStateException("No node speaks a version above " + change.from() + ".");
+            }
         }
     }
 

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 
 /** Asks the operating system what a process has used. What it will not tell, as without /proc, is left out. */
 public final class ProcessUsage {
+    private static final int STEAL_COLUMN = 8;
+
     private ProcessUsage() {}
 
     public static Map<String, Long> of(long pid) {
@@ -29,6 +31,14 @@ public final class ProcessUsage {
     /** Returns the bytes that this machine has received on its loopback interface, from all processes. */
     public static OptionalLong loopbackBytes() {
         return field(lines("/proc/net/dev"), "lo:");
+    }
+
+    /** Returns how long the host has kept this virtual machine's cores waiting. Linux counts in hundredths of a second. */
+    public static OptionalLong stolenMicros() {
+        return lines("/proc/stat").stream()
+                .filter(line -> line.startsWith("cpu "))
+                .mapToLong(line -> Long.parseLong(line.split("\\s+", -1)[STEAL_COLUMN]) * 10_000)
+                .findFirst();
     }
 
     private static OptionalLong field(List<String> lines, String label) {

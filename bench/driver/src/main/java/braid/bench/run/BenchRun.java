@@ -94,7 +94,12 @@ public final class BenchRun {
         long zero = crew.pool(true, Boolean.class, ready -> crew.nowMicros() + lead, Long.class);
         crew.takeClockErrorMicros(); // The first trips over a cold path may have taken seconds, and timed nothing.
         Stage stage = new Stage(
-                workload, target, new RunClock(crew, zero), new Violations(), Executors.newCachedThreadPool());
+                workload,
+                target,
+                new RunClock(crew, zero),
+                new Violations(),
+                Executors.newCachedThreadPool(),
+                new Traces(servers));
         try {
             return new BenchRun(stage, clients, servers, observer).conduct();
         } finally {
@@ -136,6 +141,7 @@ public final class BenchRun {
     private Report conduct() throws InterruptedException {
         stage.target().onFailure(cause -> stage.fail("A thread of the clients", cause));
         scripts.add(usage.start());
+        scripts.add(stage.traces().start(stage));
         teams.forEach(team -> scripts.add(stage.spawn("Team " + team.name, new TeamScript(stage, team)::run)));
         scripts.add(stage.spawn("The events", events::run));
         writers.start();

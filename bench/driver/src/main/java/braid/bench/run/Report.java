@@ -34,6 +34,7 @@ public record Report(ObjectNode json) {
             lines.add(describe(set.getKey(), set.getValue()));
             deliveries += set.getValue().path("deliveries").asLong();
         }
+        lines.addAll(stageTable());
         lines.add(String.format(
                 Locale.ROOT,
                 "generator: late by %s; GC %s ms; clock error %s ms",
@@ -42,13 +43,25 @@ public record Report(ObjectNode json) {
                 json.at("/generators/wait_error_ms")));
         lines.add(String.format(
                 Locale.ROOT,
-                "cores: servers %s, clients %s; largest server %,d MB; partition reads %s, empty %s; cursor %s bytes",
+                "cores: servers %s, clients %s, stolen %s; largest server %,d MB; partition reads %s, empty %s; cursor %s bytes",
                 json.at("/cores/servers").asText("unknown"),
                 json.at("/cores/clients").asText("unknown"),
+                json.at("/cores/stolen").asText("unknown"),
                 json.at("/peak_memory_bytes/largest_server").asLong() / 1_000_000,
                 json.at("/partition_reads/total").asText("unknown"),
                 json.at("/partition_reads/empty").asText("unknown"),
                 json.path("cursor_bytes_max")));
+        JsonNode span = json.path("spans").path(json.path("spans").size() - 1);
+        if (!span.isMissingNode()) {
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "servers over their mean, from %.0f s on: CPU %s to %s, disk growth %s to %s",
+                    span.path("from_s").asDouble(),
+                    span.at("/cores/least_over_mean").asText("unknown"),
+                    span.at("/cores/most_over_mean").asText("unknown"),
+                    span.at("/disk_growth_bytes_per_s/least_over_mean").asText("unknown"),
+                    span.at("/disk_growth_bytes_per_s/most_over_mean").asText("unknown")));
+        }
         json.path("violations").valueStream().limit(8).forEach(reason -> lines.add("FAILED: " + reason.asText()));
         if (isOk()) {
             lines.add(String.format(
@@ -58,6 +71,23 @@ public record Report(ObjectNode json) {
                     deliveries));
         }
         return String.join("\n", lines);
+    }
+
+    private List<String> stageTable() {
+        JsonNode stages = json.path("stages_ms");
+        if (stages.isEmpty()) {
+            return List.of();
+        }
+        StringBuilder head = new StringBuilder("stages, ms");
+        stages.properties().forEach(stage -> head.append("%10s".formatted(stage.getKey())));
+        List<String> table = new ArrayList<>(List.of(head.toString()));
+        for (String figure : List.of("mean", "p50", "p99")) {
+            StringBuilder row = new StringBuilder("%10s".formatted(figure));
+            stages.forEach(stage -> row.append(
+                    String.format(Locale.ROOT, "%10.2f", stage.path(figure).asDouble())));
+            table.add(row.toString());
+        }
+        return table;
     }
 
     private static String describe(String name, JsonNode set) {

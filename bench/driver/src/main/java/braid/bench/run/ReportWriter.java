@@ -69,6 +69,8 @@ final class ReportWriter {
                         .max()
                         .orElse(0));
         writeUsage(usage.ofProcesses(), servers);
+        writeStages();
+        SpanReport.write(parts, workload.measure(), report.putArray("spans"));
         ArrayNode list = report.putArray("events");
         events.forEach(outcome -> writeEvent(outcome, list.addObject(), ranToEnd));
         writeGenerators();
@@ -147,6 +149,7 @@ final class ReportWriter {
         Usage.Figures machine = stage.target().processes().isPresent() ? processes : servers;
         report.putObject("cores")
                 .put("servers", cores(machine.measured().get(Counter.CPU_MICROS)))
+                .put("stolen", cores(ofGenerators(usage -> usage.measured().get(Counter.STOLEN_MICROS))))
                 .put(
                         "busiest_client",
                         cores(parts.stream()
@@ -174,6 +177,16 @@ final class ReportWriter {
                         .put("at_end", value)
                         .put("measured_rise", servers.measured().get(name))
                         .put("largest_server", servers.maxima().get(name)));
+    }
+
+    private void writeStages() {
+        ObjectNode stages = report.putObject("stages_ms");
+        Traces.summarize(parts.stream().map(Findings::trace).toList())
+                .forEach((each, took) -> stages.putObject(each.label())
+                        .put("rounds", took.rounds())
+                        .put("mean", took.meanMicros() / 1e3)
+                        .put("p50", took.medianMicros() / 1e3)
+                        .put("p99", took.p99Micros() / 1e3));
     }
 
     private void writeEvent(Events.Outcome outcome, ObjectNode out, boolean ranToEnd) {

@@ -1,6 +1,7 @@
 package braid.bench.run;
 
 import braid.bench.measure.HistoryReads;
+import braid.bench.measure.NodeSpans;
 import braid.bench.measure.ProcessUsage;
 import braid.bench.measure.Totals;
 import braid.bench.system.Counter;
@@ -61,6 +62,7 @@ final class Usage {
     }
 
     final HistoryReads historyReads = new HistoryReads();
+    final NodeSpans nodeSpans = new NodeSpans();
 
     private final Stage stage;
     private final Meter generator = new Meter(this::sampleGenerator, (askedAt, sums) -> {});
@@ -71,7 +73,7 @@ final class Usage {
 
     Usage(Stage stage, Supplier<List<String>> addresses) {
         this.stage = stage;
-        servers = new Meter(() -> stage.target().counters(addresses.get()), this::noteHistory);
+        servers = new Meter(() -> sampleServers(addresses.get()), this::noteHistory);
     }
 
     /** Starts sampling; the result completes after the measured span. */
@@ -123,6 +125,13 @@ final class Usage {
         return servers.finish();
     }
 
+    private Map<String, Map<String, Long>> sampleServers(List<String> addresses) {
+        double askedAt = stage.clock().seconds();
+        Map<String, Map<String, Long>> sample = stage.target().counters(addresses);
+        sample.forEach((server, counters) -> nodeSpans.add(server, askedAt, counters));
+        return sample;
+    }
+
     private void noteHistory(long askedAt, Map<String, Long> sums) {
         Long read = sums.get(Counter.HISTORY_READ_BYTES);
         if (read != null && stage.clock().crew().share().count() == 1) { // Several generators each see only a part.
@@ -138,6 +147,7 @@ final class Usage {
                         .filter(collector -> !collector.getName().endsWith("Cycles")) // Those are not pauses.
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum());
+        ProcessUsage.stolenMicros().ifPresent(micros -> counters.put(Counter.STOLEN_MICROS, micros));
         return Map.of("generator", counters);
     }
 

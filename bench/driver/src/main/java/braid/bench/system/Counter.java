@@ -12,6 +12,7 @@ public final class Counter {
     public static final String DISK_READ_BYTES = "disk_read_bytes_total";
     public static final String DISK_WRITTEN_BYTES = "disk_written_bytes_total";
     public static final String NETWORK_BYTES = "network_bytes_total";
+    public static final String STOLEN_MICROS = "stolen_cpu_micros_total";
     public static final String PARTITION_READS = "partition_reads_total";
     public static final String EMPTY_PARTITION_READS = "empty_partition_reads_total";
 

@@ -4,6 +4,10 @@ package braid.bench.system;
 public final class Delivery {
     public int log;
     public long sequence;
+
+    /** Braid's stamp, if the frontend shows it. */
+    public long stamp;
+
     public boolean isDelete;
     public byte[] keyArray = {};
     public int keyOffset;

@@ -1,8 +1,12 @@
 package braid.bench.system;
 
 import braid.bench.workload.WorkloadEvent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /** Servers that run on this machine, numbered from 0. Calls for different nodes may come at the same time. */
 public interface Processes {
@@ -17,6 +21,32 @@ public interface Processes {
     /** Does a step to a node, and returns when it is done. */
     void apply(WorkloadEvent.Step step, int node);
 
-    /** Sends SIGSTOP, or SIGCONT. */
-    void setPaused(int node, boolean paused);
+    /** Restarts a node in a healthy cluster, with the next release or this one, and returns once that is healthy again. */
+    default void replace(int node, boolean withNext, boolean byKill) {
+        throw new UnsupportedOperationException("Only Braid's nodes can be rolled.");
+    }
+
+    /** Does what {@code braid cluster upgrade} does, and throws unless that raises the version. */
+    default void finishUpgrade() {
+        throw new UnsupportedOperationException("Only Braid can be upgraded.");
+    }
+
+    /** Signals running nodes with one command, so that they stop and go on together. */
+    default void setPaused(List<Integer> nodes, boolean paused) {
+        String pids = nodes.stream().map(node -> " " + pid(node).orElseThrow()).collect(Collectors.joining());
+        String command = (paused ? "kill -STOP" : "kill -CONT") + pids;
+        try {
+            if (!nodes.isEmpty()
+                    && new ProcessBuilder("sh", "-c", command)
+                                    .start()
+                                    .onExit()
+                                    .join()
+                                    .exitValue()
+                            != 0) {
+                throw new IllegalStateException("'" + command + "' has failed.");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 }

@@ -54,6 +54,11 @@ public interface Target extends AutoCloseable {
         return Map.of();
     }
 
+    /** Returns the {@linkplain braid.model.StageTrace#export trace} of each of these servers that answers. */
+    default Map<String, long[]> traces(List<String> servers) {
+        return Map.of();
+    }
+
     /** Cuts these nodes off, or makes them slow. Returns when that has begun. */
     default void inflict(List<Integer> nodes, WorkloadEvent.Switched fault) {
         throw new UnsupportedOperationException("cuts and slow nodes");

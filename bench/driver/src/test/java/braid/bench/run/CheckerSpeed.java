@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures what the generator and the checker cost on one thread, with no system in between: Tidewell's writes, in pages
- * of 50 sorted by partition, through ten teams in turn. {@code docs/benchmarks.md} has the command.
+ * of 50 sorted by partition, through ten teams in turn. Run it with {@code braid.jar} and this module's test classes
+ * on the class path.
  */
 final class CheckerSpeed implements Target, Logs {
     private static final int WRITES = 1_000_000;
@@ -61,7 +62,8 @@ final class CheckerSpeed implements Target, Logs {
                     new ArrayList<>(Stream.generate(source::next).limit(PAGE).toList()), sequences));
         }
         RunClock clock = new RunClock(Crew.alone(), System.nanoTime() / 1000);
-        Stage stage = new Stage(workload, this, clock, new Violations(), Executors.newCachedThreadPool());
+        Stage stage = new Stage(
+                workload, this, clock, new Violations(), Executors.newCachedThreadPool(), new Traces(List::of));
         for (int team = 0; team < TEAMS; team++) {
             new Team(stage, workload.teams().get(0), team, "team", List.of(0), new Timeline()).connect();
         }

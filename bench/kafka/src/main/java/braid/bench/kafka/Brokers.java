@@ -1,7 +1,5 @@
 package braid.bench.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import braid.bench.system.Processes;
 import braid.bench.workload.WorkloadEvent;
 import braid.local.Folders;
@@ -95,24 +93,6 @@ final class Brokers implements Processes, AutoCloseable {
                         "kafka.Kafka",
                         configuration(node).toString());
             case WIPE_DISK, COPY_DISK, RESTORE_DISK -> throw new UnsupportedOperationException(step.name());
-        }
-    }
-
-    @Override
-    public void setPaused(int node, boolean paused) {
-        String signal = (paused ? "-STOP " : "-CONT ")
-                + requireNonNull(running.get(node)).pid();
-        try {
-            if (new ProcessBuilder("sh", "-c", "kill " + signal)
-                            .start()
-                            .onExit()
-                            .join()
-                            .exitValue()
-                    != 0) {
-                throw new IllegalStateException("Broker " + node + " did not get its signal.");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

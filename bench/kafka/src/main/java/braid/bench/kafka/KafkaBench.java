@@ -32,7 +32,7 @@ public final class KafkaBench implements Callable<Integer> {
     @Mixin
     RunOptions run = new RunOptions();
 
-    @Option(names = "--tuned-for", paramLabel = "wait|cores|rate", description = "Default: wait.")
+    @Option(names = "--tuned-for", paramLabel = "wait|cores|rate|haste|nothing", description = "Default: wait.")
     Tuning.Goal goal = Tuning.Goal.WAIT;
 
     @Option(names = "--fsync", description = "Sync every append on every replica, as Braid does.")

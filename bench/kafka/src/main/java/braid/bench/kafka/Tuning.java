@@ -18,7 +18,11 @@ final class Tuning {
         WAIT,
         CORES,
         /** The wait at the highest rates. */
-        RATE
+        RATE,
+        /** The wait, with a linger and a fetch wait that are too short for a Kafka that syncs. */
+        HASTE,
+        /** Producers and consumers keep all of Kafka's defaults. */
+        NOTHING
     }
 
     /** A cluster of more brokers than this has too little memory and too few cores for each to tune them as large. */
@@ -32,12 +36,16 @@ final class Tuning {
             file.load(in);
         }
         String size = brokers <= FEW_BROKERS ? "few" : "many";
-        String aim = size + "-" + goal.name().toLowerCase(Locale.ROOT);
+        String name = goal.name().toLowerCase(Locale.ROOT);
+        String aim = size + "-" + name;
         String sync = fsync ? "fsync" : "nofsync";
         Map<String, String> all = new TreeMap<>();
-        file.stringPropertyNames().forEach(name -> all.put(name, file.getProperty(name)));
-        for (String section : List.of("all", sync, size, aim, aim + "-" + sync)) {
+        file.stringPropertyNames().forEach(key -> all.put(key, file.getProperty(key)));
+        for (String section : List.of("all", sync, size, aim, aim + "-" + sync, name)) {
             settings.putAll(under(section, all));
+        }
+        if (goal == Goal.NOTHING) {
+            settings.keySet().removeIf(key -> key.startsWith("producer.") || key.startsWith("consumer."));
         }
         settings.putAll(overrides);
     }

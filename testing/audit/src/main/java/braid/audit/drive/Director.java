@@ -40,7 +40,7 @@ public final class Director {
             long seed,
             int load,
             int nodes,
-            int shards,
+            String shards,
             boolean secure,
             @Nullable Path oldRelease) {}
 
@@ -104,8 +104,10 @@ public final class Director {
     }
 
     private static ClusterPlan planOf(Scenario scenario, Setup setup, Hosts hosts) {
-        Map<String, String> settings =
-                new HashMap<>(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
+        Map<String, String> settings = new HashMap<>(Map.of("testing.fault.switch", "true"));
+        if (!setup.shards.equals("auto")) { // Earlier releases do not know that word.
+            settings.put("cluster.shards", setup.shards);
+        }
         if (scenario == Scenario.RETENTION) {
             settings.put("retention", RETENTION.toSeconds() + "s");
         } else if (scenario == Scenario.HEAVY || scenario == Scenario.BROAD) {

@@ -96,7 +96,8 @@ final class Librdkafka {
             for (String line = output.readLine(); line != null && scene.isReading(name); line = output.readLine()) {
                 JsonNode message = JSON.readTree(line);
                 if (message.has("error")) {
-                    String code = message.get("error").asText();
+                    // librdkafka gets a code of its own for what the record knows as one refusal.
+                    String code = message.get("error").asText().replace("POLICY_VIOLATION", Event.KAFKA_REFUSAL);
                     boolean ofJoin = code.equals(Event.KAFKA_REFUSAL)
                             && message.path("message").asText().startsWith("JoinGroup failed");
                     throw new FinalError(ofJoin ? Event.JOIN_REFUSAL : code, line);

@@ -4,10 +4,13 @@ import braid.audit.record.Event.Spared;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.local.LocalCluster;
+import braid.model.Owners;
+import braid.model.ShardMap;
 import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.WriteProtocol.GetRoutes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -60,7 +63,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         bringBack(dead);
         faults.heal();
         end(false, from, from, until, commanded);
-        recordSpared(Set.of());
+        recordSpared(Set.of(), presentOwners());
         return began;
     }
 
@@ -84,8 +87,8 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
      */
     private long recoverFrom(int replica, boolean atOnce) {
         List<ShardStatus> shards = faults.ask(Admin::awaitReady).shards();
-        List<Integer> replicas =
-                shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+        List<Integer> replicas = ProcessFaults.anyOpenOf(shards, random).replicas();
+        Owners owners = presentOwners();
         int survivor = replicas.get(replica);
         List<Integer> peers = replicas.stream().filter(node -> node != survivor).toList();
         scene.faulty = true;
@@ -135,8 +138,16 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
         end(false, from, from, until, commanded);
-        recordSpared(recovered);
+        recordSpared(recovered, owners);
         return began;
+    }
+
+    private Owners presentOwners() {
+        try (BraidClient client = scene.connect(AuditRun.PATIENCE)) {
+            return new ShardMap(client.await(client.call(new GetRoutes("", 0, 0, false)))
+                            .shards())
+                    .now();
+        }
     }
 
     private void bringBack(int node) {
@@ -145,12 +156,12 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         }
     }
 
-    private void recordSpared(Set<Integer> recovered) {
+    private void recordSpared(Set<Integer> recovered, Owners owners) {
         try (BraidClient client = scene.connect(AuditRun.PATIENCE)) {
             for (String name : scene.tables) {
                 Table table = client.await(client.describe(name)).tables().get(0);
                 Set<Integer> spared = IntStream.range(0, table.partitions())
-                        .filter(partition -> !recovered.contains(table.shardOf(partition)))
+                        .filter(partition -> !recovered.contains(owners.shardOf(table, partition)))
                         .boxed()
                         .collect(Collectors.toSet());
                 scene.recorder.add(new Spared(name, spared));

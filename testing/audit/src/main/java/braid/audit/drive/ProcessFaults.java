@@ -39,6 +39,7 @@ final class ProcessFaults {
         KILL_ALL,
         KILL_ALL_AND_EMPTY_DISK,
         DRAIN,
+        MOVE_AND_KILL,
         REPLACE,
         FLOOD_AND_KILL_LEADER,
         FLOOD_AND_EMPTY_FOLLOWER,
@@ -118,7 +119,12 @@ final class ProcessFaults {
     /** Returns a shard's replicas, with the leader first. */
     List<Integer> replicasOfAnyShard() {
         shards = ask(Admin::awaitReady).shards();
-        return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+        return anyOpenOf(shards, random).replicas();
+    }
+
+    static ShardStatus anyOpenOf(List<ShardStatus> shards, Random random) {
+        List<ShardStatus> open = shards.stream().filter(ShardStatus::open).toList();
+        return open.get(random.nextInt(open.size()));
     }
 
     /** Returns the nodes in a random order, or for a fault that aims at a shard, its replicas with the leader first. */
@@ -127,7 +133,7 @@ final class ProcessFaults {
             return shards.get(0).replicas();
         }
         if (kind.aimsAtLeader()) {
-            return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+            return anyOpenOf(shards, random).replicas();
         }
         List<Integer> victims = new ArrayList<>(all);
         Collections.shuffle(victims, random);
@@ -161,6 +167,7 @@ final class ProcessFaults {
                 cluster.restoreDisk(node);
             }
             case DRAIN -> drain(node, millis);
+            case MOVE_AND_KILL -> killDuringMove(node, second, millis);
             case REPLACE -> replace(node, second);
             case FLOOD_AND_KILL_LEADER -> {
                 flood();
@@ -313,6 +320,21 @@ final class ProcessFaults {
         ask(admin -> admin.drain(node));
         Scene.sleep(millis);
         ask(admin -> admin.cancelDrain(node));
+    }
+
+    /** Drains one node, and kills another as soon as its partitions begin to move. They move back while that one restarts. */
+    private void killDuringMove(int drained, int victim, int millis) {
+        try (BraidClient client = scene.login.connect(cluster.servers(), PATIENCE)) {
+            var before = client.await(client.admin().status()).moves();
+            client.await(client.admin().drain(drained));
+            long deadline = scene.now() + PATIENCE.toMillis();
+            while (scene.now() < deadline
+                    && client.await(client.admin().status()).moves().equals(before)) {
+                Scene.sleep(10);
+            }
+            kill(List.of(victim), millis);
+            client.await(client.admin().cancelDrain(drained));
+        }
     }
 
     /** Flips a bit in about half of the files, within the first megabyte, since a journal's end is unused. */

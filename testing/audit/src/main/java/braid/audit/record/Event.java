@@ -186,6 +186,7 @@ public sealed interface Event {
             BAD_CURSOR,
             LIMITS,
             RECORDS,
+            SNAPSHOTS,
             UPGRADE
         }
     }

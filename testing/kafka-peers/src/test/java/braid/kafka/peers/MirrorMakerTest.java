@@ -12,24 +12,29 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
+@Execution(ExecutionMode.CONCURRENT)
 class MirrorMakerTest extends Peers {
     private static final Path MANUAL = Path.of("../../docs/kafka.md");
-
-    private static final String NO_WORKER_ON_BRAID = "kafka->braid.emit.heartbeats.enabled = false";
 
     private final List<Program> running = new ArrayList<>();
 
@@ -39,8 +44,7 @@ class MirrorMakerTest extends Peers {
         braid.await(braid.admin().createTable("orders", 200, "", 4));
         write(0, 500);
 
-        String workerOnBraid = NO_WORKER_ON_BRAID.replace("false", "true");
-        Program mirror = startMirror(kafka, "braid->kafka", workerOnBraid);
+        Program mirror = startMirror(kafka, "braid->kafka");
         awaitTopic(kafka, "braid.orders");
         assertThat(read(kafka, "braid.orders", 500)).isEqualTo(read(kafkaServers(), "orders", 500));
 
@@ -64,32 +68,91 @@ class MirrorMakerTest extends Peers {
         write(1100, 1200);
         copied.addAll(read(kafkaServers(), "orders", 200));
         long heartbeats = countIn("heartbeats");
-        startMirror(kafka, "braid->kafka", workerOnBraid);
+        startMirror(kafka, "braid->kafka");
         assertThat(read(kafka, "braid.orders", 1200)).containsExactlyInAnyOrderElementsOf(copied);
         await("the worker on Braid", () -> isAllUp() && countIn("heartbeats") > heartbeats);
     }
 
-    /** Its topics in Braid are then named just like those of a mirror from Braid. */
-    @Test
-    void intoBraidItAlsoStopsIfItKeepsNamesAndHasItsOffsetSyncsThere() throws Exception {
+    /** With the identity policy its topics in Braid are named just like those of a mirror from Braid. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void intoBraidItRestartsAfterRetentionFollowsNewPartitionsAndTranslatesAGroup(boolean keepsNames) throws Exception {
+        String copy = keepsNames ? "orders" : "kafka.orders";
         String[] settings = {
-            "replication.policy.class = org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
-            "offset-syncs.topic.location = target",
+            keepsNames ? "replication.policy.class = org.apache.kafka.connect.mirror.IdentityReplicationPolicy" : "",
+            keepsNames ? "offset-syncs.topic.location = target" : "",
             "braid->kafka.emit.heartbeats.enabled = false",
-            "emit.checkpoints.enabled = false"
+            "offset.flush.interval.ms = 200",
+            "scheduled.rebalance.max.delay.ms = 0",
+            "refresh.topics.interval.seconds = 1",
+            "refresh.groups.interval.seconds = 1",
+            "sync.topic.configs.interval.seconds = 1",
+            "emit.checkpoints.interval.seconds = 1",
+            "sync.group.offsets.enabled = true",
+            "sync.group.offsets.interval.seconds = 1",
+            "offset.lag.max = 0"
         };
         String kafka = startKafka();
-        try (var producer = producerOf(kafka)) {
-            producer.send(new ProducerRecord<>("orders", "key", "value")).get();
-        }
-        Program mirror = startMirror(kafka, "kafka->braid", settings);
-        awaitTopic(kafkaServers(), "orders");
-        read(kafkaServers(), "orders", 1);
-        stop(mirror);
-        expireEverything();
+        TopicPartition first = new TopicPartition("orders", 0);
+        createTopic(kafka, "orders", 2, Map.of("retention.ms", "604800000"));
+        try (Admin source = adminOf(kafka);
+                Admin target = adminOf(kafkaServers())) {
+            send(kafka, 0, 100);
+            send(kafka, 1, 100);
+            // The copy's offsets are then 30 lower.
+            source.deleteRecords(Map.of(first, RecordsToDelete.beforeOffset(30)))
+                    .all()
+                    .get();
+            Program mirror = startMirror(kafka, "kafka->braid", settings);
+            awaitTopic(kafkaServers(), copy);
+            await(
+                    "its stored progress",
+                    () -> isAllUp()
+                            && stateOf(kafkaServers(), "mm2-offsets.kafka.internal").values().stream()
+                                            .filter(position -> position.contains(":99}"))
+                                            .count()
+                                    == 2);
+            running.remove(mirror);
+            mirror.kill();
+            expireEverything();
+            nodes.kill(0);
 
-        assertStopsForLackOfProgress(startMirror(kafka, "kafka->braid", settings));
-        assertThat(countIn("orders")).isEqualTo(1);
+            startMirror(kafka, "kafka->braid", settings);
+            send(kafka, 0, 100);
+            read(kafkaServers(), copy, 270);
+            source.createPartitions(Map.of("orders", NewPartitions.increaseTo(5)))
+                    .all()
+                    .get();
+            await(
+                    "the source's new partitions",
+                    () -> source.describeTopics(List.of("orders"))
+                                    .allTopicNames()
+                                    .get()
+                                    .get("orders")
+                                    .partitions()
+                                    .size()
+                            == 5);
+            send(kafka, 4, 100);
+            await("the new partition's records", () -> isAllUp() && countIn(copy) >= 370);
+
+            source.alterConsumerGroupOffsets("billing", Map.of(first, new OffsetAndMetadata(200)))
+                    .all()
+                    .get();
+            await("the group's offset", () -> {
+                var translated = target.listConsumerGroupOffsets("billing")
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(new TopicPartition(copy, 0));
+                return isAllUp() && translated != null && translated.offset() == 170;
+            });
+        }
+        UnaryOperator<String> withoutOffset =
+                line -> line.replaceFirst(" [0-9]+", "").replaceAll("braid\\.[^\\]]*", "");
+        assertThat(read(kafkaServers(), copy, 370))
+                .map(withoutOffset)
+                .isEqualTo(
+                        read(kafka, "orders", 370).stream().map(withoutOffset).toList());
+        assertThat(countIn(copy)).isEqualTo(370);
     }
 
     /** So has a topic that has gained partitions. */
@@ -109,31 +172,6 @@ class MirrorMakerTest extends Peers {
                 .isEqualTo(read(kafka, "orders", 2000));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void intoBraidItStopsRatherThanCopyAgainOnceRetentionHasTakenItsProgress(boolean checkpoints) throws Exception {
-        String setting = "emit.checkpoints.enabled = " + checkpoints;
-        String kafka = startKafka();
-        try (var producer = new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>("orders", "key", "value")).get();
-        }
-        Program mirror = startMirror(kafka, "kafka->braid", setting);
-        awaitTopic(kafkaServers(), "kafka.orders");
-        if (checkpoints) {
-            awaitTopic(kafkaServers(), "kafka.checkpoints.internal");
-        }
-        read(kafkaServers(), "kafka.orders", 1);
-        stop(mirror);
-        assertThat(countIn("mm2-offsets.kafka.internal")).isPositive();
-        expireEverything();
-
-        Program again = startMirror(kafka, "kafka->braid", setting);
-        await("an end or a second copy", () -> !again.process().isAlive() || countIn("kafka.orders") > 1);
-        assertThat(countIn("kafka.orders")).isEqualTo(1);
-        assertThat(again.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
-    }
-
     @Test
     void aTopicsOwnSettingsStopNoCopyIntoBraidAndALaterMirrorFromBraidCarriesTheLargestValue() throws Exception {
         String kafka = startKafka("message.max.bytes = 2097152");
@@ -142,8 +180,8 @@ class MirrorMakerTest extends Peers {
                         Map.<String, Object>of("bootstrap.servers", kafka),
                         new StringSerializer(),
                         new StringSerializer())) {
-            admin.createTopics(
-                            List.of(new NewTopic("audit", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))
+            admin.createTopics(List.of(new NewTopic("audit", 1, (short) 1)
+                            .configs(Map.of("retention.ms", "604800000", "max.message.bytes", "5000"))))
                     .all()
                     .get();
             producer.send(new ProducerRecord<>("audit", "key", "value")).get();
@@ -157,8 +195,8 @@ class MirrorMakerTest extends Peers {
 
         braid.await(braid.admin().createTable("documents", 1));
         braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));
-        assertThat(Files.readString(MANUAL)).contains(NO_WORKER_ON_BRAID);
-        startMirror(kafka, "braid->kafka", NO_WORKER_ON_BRAID);
+
+        startMirror(kafka, "braid->kafka");
         awaitTopic(kafka, "braid.documents");
         assertThat(read(kafka, "braid.documents", 1).get(0)).hasSizeGreaterThan(1 << 20);
     }
@@ -188,22 +226,18 @@ class MirrorMakerTest extends Peers {
         return mirror;
     }
 
-    private void assertStopsForLackOfProgress(Program mirror) throws Exception {
-        running.remove(mirror);
-        await("the mirror's end", () -> !mirror.process().isAlive());
-        assertThat(mirror.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
-    }
-
-    private static KafkaProducer<String, String> producerOf(String servers) {
-        return new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
+    private static void send(String servers, int partition, int records) {
+        try (var producer = producerOf(servers)) {
+            for (int i = 0; i < records; i++) {
+                var unused = producer.send(new ProducerRecord<>("orders", partition, "k" + i % 7, "v" + i));
+            }
+        }
     }
 
     /** It saves its progress as it stops. */
-    private void stop(Program mirror) throws InterruptedException {
+    private void stop(Program mirror) throws Exception {
         running.remove(mirror);
-        mirror.process().destroy();
-        mirror.process().waitFor();
+        mirror.stop();
     }
 
     /** Returns how many records a topic has ever had. */
@@ -231,30 +265,6 @@ class MirrorMakerTest extends Peers {
                 var unused = producer.send(record);
             }
         }
-    }
-
-    private String startKafka(String... lines) throws IOException, InterruptedException {
-        String broker = "127.0.0.1:" + freePort();
-        String controller = "127.0.0.1:" + freePort();
-        Path settings = Files.writeString(
-                folder.resolve("kafka.properties"),
-                """
-                node.id = 0
-                process.roles = broker,controller
-                listeners = PLAINTEXT://%s,CONTROLLER://%s
-                controller.listener.names = CONTROLLER
-                controller.quorum.voters = 0@%s
-                log.dirs = kafka
-                log.cleaner.dedupe.buffer.size = 2000000
-                offsets.topic.num.partitions = 1
-                offsets.topic.replication.factor = 1
-                group.initial.rebalance.delay.ms = 0
-                """.formatted(broker, controller, controller) + String.join("\n", lines));
-        Program format = start(
-                java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings));
-        assertThat(format.process().waitFor()).as(format.output()).isZero();
-        running.add(start(java("kafka.Kafka", settings.toString())));
-        return broker;
     }
 
     private void awaitTopic(String servers, String topic) throws Exception {

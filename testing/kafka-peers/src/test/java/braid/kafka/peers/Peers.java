@@ -1,6 +1,7 @@
 package braid.kafka.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -17,12 +18,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +50,14 @@ abstract class Peers {
 
     /** A process that runs beside the test, and is killed after it. */
     record Program(Process process, Path log) {
+        static Program start(ProcessBuilder command, Path log) throws IOException {
+            return new Program(
+                    command.redirectErrorStream(true)
+                            .redirectOutput(log.toFile())
+                            .start(),
+                    log);
+        }
+
         String output() throws IOException {
             return new String(Files.readAllBytes(log), UTF_8);
         }
@@ -56,8 +69,33 @@ abstract class Peers {
                     .isTrue();
         }
 
-        void kill() throws InterruptedException {
-            process.destroyForcibly().waitFor();
+        void kill() throws IOException, InterruptedException {
+            process.destroyForcibly();
+            awaitExit();
+        }
+
+        /** Asks it to end, as an operator would. */
+        void stop() throws IOException, InterruptedException {
+            process.destroy();
+            awaitExit();
+        }
+
+        /** Returns its exit code. If it does not end, the test fails with its output, to which a JVM adds its threads. */
+        int awaitExit() throws IOException, InterruptedException {
+            if (!process.waitFor(PATIENCE.toSeconds(), SECONDS)) {
+                new ProcessBuilder("sh", "-c", "kill -QUIT " + process.pid()).start();
+                process.waitFor(5, SECONDS);
+                process.destroyForcibly();
+                throw new AssertionError("A program has not ended. It said: " + output());
+            }
+            return process.exitValue();
+        }
+
+        /** Waits for its end, which must be a success, and returns its output. */
+        String result() throws IOException, InterruptedException {
+            int code = awaitExit();
+            assertThat(code).as(output()).isZero();
+            return output();
         }
     }
 
@@ -69,8 +107,10 @@ abstract class Peers {
     }
 
     @AfterEach
-    void stopCluster() {
-        programs.forEach(program -> program.process().destroyForcibly().onExit().join());
+    void stopCluster() throws IOException, InterruptedException {
+        for (Program program : programs) {
+            program.kill();
+        }
         braid.abort();
         nodes.close();
     }
@@ -98,14 +138,61 @@ abstract class Peers {
 
     Program start(ProcessBuilder command) throws IOException {
         Path log = folder.resolve("program" + programs.size() + ".log");
-        Program program = new Program(
-                command.directory(folder.toFile())
-                        .redirectErrorStream(true)
-                        .redirectOutput(log.toFile())
-                        .start(),
-                log);
+        Program program = Program.start(command.directory(folder.toFile()), log);
         programs.add(program);
         return program;
+    }
+
+    /** Starts a broker of Apache Kafka, and returns its address. */
+    String startKafka(String... lines) throws IOException, InterruptedException {
+        String broker = "127.0.0.1:" + freePort();
+        String controller = "127.0.0.1:" + freePort();
+        Path settings = Files.writeString(
+                folder.resolve("kafka.properties"),
+                """
+                node.id = 0
+                process.roles = broker,controller
+                listeners = PLAINTEXT://%s,CONTROLLER://%s
+                controller.listener.names = CONTROLLER
+                controller.quorum.voters = 0@%s
+                log.dirs = kafka
+                log.cleaner.dedupe.buffer.size = 2000000
+                offsets.topic.num.partitions = 1
+                offsets.topic.replication.factor = 1
+                group.initial.rebalance.delay.ms = 0
+                """.formatted(broker, controller, controller) + String.join("\n", lines));
+        Program format = start(
+                java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings));
+        format.result();
+        start(java("kafka.Kafka", settings.toString()));
+        return broker;
+    }
+
+    /** Reads a topic from its beginning to its present end, and returns each key's value. */
+    static Map<String, String> stateOf(String servers, String topic) throws Exception {
+        Map<String, String> state = new TreeMap<>();
+        try (var consumer = consumerOf(servers, topic)) {
+            Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
+            await("the end of " + topic, () -> {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> state.compute(record.key(), (key, earlier) -> record.value()));
+                return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+            });
+        }
+        return state;
+    }
+
+    static void createTopic(String servers, String name, int partitions, Map<String, String> settings)
+            throws Exception {
+        try (Admin admin = adminOf(servers)) {
+            admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+        }
+    }
+
+    static Admin adminOf(String servers) {
+        return Admin.create(Map.of("bootstrap.servers", servers));
     }
 
     /** Returns a consumer at the beginning of each partition of a topic. */
@@ -127,8 +214,12 @@ abstract class Peers {
     }
 
     KafkaProducer<String, String> producer() {
+        return producerOf(kafkaServers());
+    }
+
+    static KafkaProducer<String, String> producerOf(String servers) {
         return new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafkaServers()), new StringSerializer(), new StringSerializer());
+                Map.of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
     }
 
     static int freePort() throws IOException {

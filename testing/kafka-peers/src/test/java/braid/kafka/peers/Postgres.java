@@ -1,8 +1,5 @@
 package braid.kafka.peers;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,10 +79,14 @@ final class Postgres implements AutoCloseable {
         run(new ProcessBuilder(command).directory(data.toFile()));
     }
 
-    private static void run(ProcessBuilder command) throws IOException {
-        Process process = command.redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    private void run(ProcessBuilder command) throws IOException {
+        try {
+            Peers.Program.start(command, data.resolveSibling("postgres-command.log"))
+                    .result();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException(e);
+        }
     }
 
     /** Debian keeps the server's programs off the PATH. */

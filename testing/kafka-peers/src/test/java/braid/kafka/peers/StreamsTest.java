@@ -107,22 +107,36 @@ class StreamsTest extends Peers {
         assertThat(counted).hasValue(sales);
     }
 
-    /** Retention would remove parts of a changelog, and the state that was restored from it would be wrong. */
+    /** The changelogs of joins and windows expire like this one. */
     @Test
-    void stateThatNeedsACompactedChangelogStopsTheApplicationWithTheReason() throws Exception {
+    void anInstanceWhosePlaceInAChangelogHasExpiredRebuildsItsStore() throws Exception {
         createTopics("orders");
+        assertThat(countAnOrderIn("first")).isEqualTo(1);
+        assertThat(countAnOrderIn("second")).isEqualTo(2);
+        expireEverything();
+        assertThat(countAnOrderIn("second")).isEqualTo(3);
+        assertThat(countAnOrderIn("first")).isEqualTo(4);
+    }
+
+    private long countAnOrderIn(String stateFolder) throws Exception {
+        CompletableFuture<Long> count = new CompletableFuture<>();
         StreamsBuilder builder = new StreamsBuilder();
-        builder.stream("orders").groupByKey().count(Materialized.as(Stores.inMemoryKeyValueStore("counts")));
-        CompletableFuture<Throwable> failure = new CompletableFuture<>();
-        try (KafkaStreams streams = streams(builder)) {
-            streams.setUncaughtExceptionHandler(thrown -> {
-                failure.complete(thrown);
+        builder.<String, String>stream("orders")
+                .groupByKey()
+                .count(Materialized.<String, Long>as(Stores.persistentKeyValueStore("counts"))
+                        .withLoggingEnabled(Map.of("cleanup.policy", "delete"))
+                        .withCachingDisabled())
+                .toStream()
+                .foreach((key, orders) -> count.complete(orders));
+        try (KafkaStreams streams = streams(builder, stateFolder);
+                var producer = producer()) {
+            streams.setUncaughtExceptionHandler(failure -> {
+                count.completeExceptionally(failure);
                 return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
             });
+            producer.send(new ProducerRecord<>("orders", "key", "order")).get();
             streams.start();
-            assertThat(failure.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
-                    .hasStackTraceContaining("shop-counts-changelog")
-                    .hasStackTraceContaining("compact");
+            return count.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
         }
     }
 
@@ -145,6 +159,10 @@ class StreamsTest extends Peers {
     }
 
     private KafkaStreams streams(StreamsBuilder builder) {
+        return streams(builder, "state");
+    }
+
+    private KafkaStreams streams(StreamsBuilder builder, String stateFolder) {
         return new KafkaStreams(
                 builder.build(),
                 new StreamsConfig(Map.of(
@@ -153,7 +171,9 @@ class StreamsTest extends Peers {
                         "bootstrap.servers",
                         kafkaServers(),
                         "state.dir",
-                        folder.resolve("state").toString(),
+                        folder.resolve(stateFolder).toString(),
+                        "group.instance.id",
+                        "only",
                         "default.key.serde",
                         Serdes.StringSerde.class,
                         "default.value.serde",

@@ -1,9 +1,7 @@
 package braid.kafka.peers;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -46,14 +44,11 @@ class ToolsTest extends Peers {
                 .changes();
     }
 
-    private String run(String tool, String arguments) throws IOException {
+    private String run(String tool, String arguments) throws Exception {
         String[] all = Stream.concat(
                         Stream.of("org.apache.kafka.tools." + tool, "--bootstrap-server", kafkaServers()),
                         Stream.of(arguments.split(" ", -1)))
                 .toArray(String[]::new);
-        Process process = java(all).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.onExit().join().exitValue()).as(output).isZero();
-        return output;
+        return start(java(all)).result();
     }
 }

@@ -7,6 +7,7 @@ import braid.model.Feed;
 import braid.model.Header;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.ShardMap;
 import braid.model.Table;
 import braid.model.View;
 import braid.wire.Bytes;
@@ -40,6 +41,7 @@ public final class ClientHistory {
     private final List<TeamLog> teams = new ArrayList<>();
     private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
     private @Nullable Loss loss;
+    private ShardMap shards = ShardMap.NONE;
     private boolean settled;
     private int trimmableAtSettling;
     private long moment;
@@ -47,7 +49,8 @@ public final class ClientHistory {
 
     /** Makes the next write: a put whose value ends in {@code filler}, or with null a delete. */
     public Write send(String writer, Table table, String key, @Nullable String filler) {
-        Write write = new Write(writes.size(), writer, table, Bytes.utf8(key), filler, now());
+        shards = shards.ranges().isEmpty() ? ShardMap.founding(table.shards()) : shards;
+        Write write = new Write(writes.size(), writer, table, Bytes.utf8(key), filler, now(), this::shards);
         writes.add(write);
         return write;
     }
@@ -68,6 +71,15 @@ public final class ClientHistory {
     /** Notes that Braid has refused a write or hung up on it, or that its client gave up on a node that is long paused. */
     public void lapsed(Write write) {
         write.lapsedAt = now();
+    }
+
+    /** Returns every shard that has had changes, retired or not. */
+    public ShardMap shards() {
+        return shards;
+    }
+
+    public void setShards(ShardMap all) {
+        shards = all;
     }
 
     /** Says that all disks are being copied, and will later be put back. */
@@ -223,6 +235,10 @@ public final class ClientHistory {
         return !settled || write.id < trimmableAtSettling;
     }
 
+    boolean mayBeInherited(Write write) {
+        return loss != null && loss.mayBeInherited(write);
+    }
+
     private List<Write> saved() {
         return writes.stream()
                 .filter(write -> write.position != null)
@@ -232,6 +248,10 @@ public final class ClientHistory {
 
     private void place(Write write, Position position) {
         require(position.partition() == write.partition, "A write is in the wrong partition", write, position);
+        if (write.savedIn < 0) {
+            write.savedIn = write.shardAt(position.stamp());
+            write.savedAmong = shards.range(write.savedIn);
+        }
         write.firstKnownAt = Math.min(write.firstKnownAt, now());
         if (loss != null && loss.mayTake(write)) {
             write.position = settled || write.position != null ? write.position : position;
@@ -252,12 +272,12 @@ public final class ClientHistory {
                 .add(write));
         Map<Long, Integer> unknown = new HashMap<>();
         writes.stream()
-                .filter(write -> write.position == null && !write.lost)
+                .filter(write -> write.position == null && (!write.lost || mayBeInherited(write)))
                 .forEach(write -> unknown.merge(write.partition, 1, Integer::sum));
         partitions.forEach((id, log) -> verifyPartition(log, unknown.getOrDefault(id, 0)));
     }
 
-    /** Writes of unknown outcome that nobody read may fill gaps in the sequence numbers. Nothing else may. */
+    /** Writes of unknown outcome that nobody read may fill gaps in the sequence numbers, and so may those that an ended shard has lost. */
     private static void verifyPartition(List<Write> log, int unknown) {
         Map<String, Write> lastOfWriter = new HashMap<>();
         Write lastSent = log.get(0);
@@ -304,6 +324,9 @@ public final class ClientHistory {
         }
         if (view.stream() < 0) {
             return view.stream() == View.WHOLE_FEED || view.stream() == View.partition(partition);
+        }
+        if (view.firstLayout() && feed.isPinned()) {
+            return view.stream() == partition;
         }
         return view.stream() == feed.streamOf(write.partition, view.firstLayout() ? 0 : stamp);
     }

@@ -25,6 +25,8 @@ public final class KafkaGroupLog {
     private boolean isTold;
     private boolean isStopped;
 
+    private final Map<Integer, Integer> lastGrants = new HashMap<>();
+
     public KafkaGroupLog(ClientHistory history) {
         this.history = history;
     }
@@ -32,6 +34,20 @@ public final class KafkaGroupLog {
     public void onRecord(int partition, long offset, Write write) {
         deliveries.add(new Delivery(partition, write));
         positionsIn(partition).set((int) (offset % SHIFT_STEP));
+    }
+
+    /** Notes that a member of the consumer protocol has been given a partition. */
+    public void onGranted(int partition, int epoch) {
+        lastGrants.merge(partition, epoch, Math::max);
+    }
+
+    public int lastGrantOf(int partition) {
+        return lastGrants.getOrDefault(partition, 0);
+    }
+
+    /** A consumer was led over these offsets. Its {@link PartitionReading} checks that they are a gap. */
+    public void onSkipped(int partition, long from, long to) {
+        positionsIn(partition).set((int) (from % SHIFT_STEP), (int) (to % SHIFT_STEP));
     }
 
     public void onCommitted(int partition, long offset) {

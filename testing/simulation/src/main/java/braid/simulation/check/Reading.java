@@ -201,6 +201,29 @@ public final class Reading {
                 .takeWhile(cursor -> isSpared(cursor, loss))
                 .reduce((earlier, later) -> later)
                 .ifPresent(last -> verifyThrough(feed, expected, last.position));
+        BitSet differing = differingShards(expected);
+        for (Delivery each : delivered) {
+            require(
+                    !loss.isNewTo(each.write, differing, hasGivenAway(differing, feed, each.position)),
+                    "A reader went on from lost changes to new ones",
+                    this,
+                    each.write,
+                    difference);
+        }
+        for (Origin earlier = origin; earlier != null; earlier = earlier.reading.origin) {
+            differing.or(earlier.reading.differingShards(expected));
+        }
+        boolean openedAfterLoss = (from != null && hasGivenAway(differing, feed, from))
+                ? loss.hasTakenEffect(differing, openedAt)
+                : loss.hasEndedBefore(openedAt);
+        require(
+                toldUnsafe || (endedAtNow ? !openedAfterLoss : abandoned),
+                "A reader of lost changes was not told",
+                this,
+                difference);
+    }
+
+    private BitSet differingShards(List<Write> expected) {
         Set<Delivery> strays = new HashSet<>(delivered);
         BitSet differing = new BitSet();
         for (Write write : expected) {
@@ -210,27 +233,25 @@ public final class Reading {
             }
         }
         strays.forEach(stray -> differing.set(stray.write.shard()));
-        for (Delivery each : delivered) {
-            boolean gaveThemAway = !differing.isEmpty()
-                    && view.existsIn(feed)
-                    && view.partitionsAt(feed, each.position.stamp()).keySet().stream()
-                            .noneMatch(differing::get);
-            require(
-                    !loss.isNewTo(each.write, differing, gaveThemAway),
-                    "A reader went on from lost changes to new ones",
-                    this,
-                    each.write,
-                    difference);
-        }
-        require(
-                toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) : abandoned),
-                "A reader of lost changes was not told",
-                this,
-                difference);
+        return differing;
+    }
+
+    private boolean hasGivenAway(BitSet shards, Feed feed, Position at) {
+        return !shards.isEmpty()
+                && view.existsIn(feed)
+                && view.partitionsAt(feed, history.shards(), at.stamp()).keySet().stream()
+                        .noneMatch(shards::get);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
         return loss.spares(cursor.position.stamp(), cursor.givenAt) && (cursor.vouches || !loss.isRestore());
+    }
+
+    /** An ended shard also leaves out single partitions, whose later changes its successors have given up. */
+    private List<Number> startScopeOf(Write write) {
+        return history.shards().isOpen(write.shard())
+                ? List.of(write.shard(), write.table().id())
+                : List.of(write.partition);
     }
 
     /** Checks that up to a position the reader got exactly its view's changes and hand-offs. */
@@ -239,16 +260,20 @@ public final class Reading {
             return;
         }
         int next = 0;
-        BitSet shardsBegun = new BitSet();
+        // Each shard trims each table by itself, so a start from earliest is one point in each such pair.
+        Set<List<Number>> begun = new HashSet<>();
         for (Write write : expected) {
             if (end.isBefore(write.position())) {
                 break;
             } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
                 next++;
-                shardsBegun.set(write.shard());
+                begun.add(List.of(write.partition));
+                begun.add(startScopeOf(write));
             } else {
                 require(
-                        isExcused(write) && !shardsBegun.get(write.shard()),
+                        isExcused(write)
+                                && !begun.contains(List.<Number>of(write.partition))
+                                && !begun.contains(startScopeOf(write)),
                         "A change was skipped",
                         this,
                         write,

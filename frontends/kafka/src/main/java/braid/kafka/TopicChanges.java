@@ -1,0 +1,136 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.Futures;
+import braid.link.Request;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.DropFeed;
+import braid.protocol.TableProtocol.DropTable;
+import braid.protocol.TopicAdminProtocol.GrowTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Deletes topics, and adds partitions to them. */
+final class TopicChanges {
+    private TopicChanges() {}
+
+    static CompletableFuture<DeleteTopicsResponseData> delete(Call<DeleteTopicsRequestData> call) {
+        List<String> topics = new ArrayList<>(call.request().topicNames());
+        call.request()
+                .topics()
+                .forEach(topic -> topics.add(topic.name() != null ? topic.name() : TopicIds.aliasOf(topic.topicId())));
+        call.requireFew(topics);
+        return Futures.all(topics.stream()
+                        .distinct()
+                        .map(name -> delete(call, name))
+                        .toList())
+                .thenApply(results -> {
+                    DeleteTopicsResponseData reply = new DeleteTopicsResponseData();
+                    reply.responses().addAll(results);
+                    return reply;
+                });
+    }
+
+    private static CompletableFuture<DeletableTopicResult> delete(Call<?> call, String name) {
+        Uuid id = call.version() < 6 ? null : TopicIds.idIn(name);
+        DeletableTopicResult result = id == null
+                ? new DeletableTopicResult().setName(name)
+                : new DeletableTopicResult().setName(null).setTopicId(id);
+        return KafkaErrors.orElse(
+                call.caller()
+                        .freshTopic(name)
+                        .thenCompose(feed -> {
+                            result.setName(feed.name()).setTopicId(TopicIds.of(feed));
+                            return change(
+                                    call,
+                                    feed.name(),
+                                    feed.isTable()
+                                            ? new DropTable(feed.name(), feed.identity())
+                                            : new DropFeed(feed.id()));
+                        })
+                        .thenApply(done -> result),
+                why -> {
+                    short error = (why.code() == ErrorCode.CONFLICT
+                                    ? Errors.POLICY_VIOLATION
+                                    : KafkaErrors.ofTopic(why))
+                            .code();
+                    return result.setErrorMessage(why.getMessage())
+                            .setErrorCode(id == null ? error : TopicIds.errorOf(error));
+                });
+    }
+
+    static CompletableFuture<CreatePartitionsResponseData> grow(Call<CreatePartitionsRequestData> call) {
+        call.requireFew(call.request().topics());
+        return Futures.all(call.request().topics().stream()
+                        .map(topic -> grow(call, topic))
+                        .toList())
+                .thenApply(new CreatePartitionsResponseData()::setResults);
+    }
+
+    private static CompletableFuture<CreatePartitionsTopicResult> grow(
+            Call<CreatePartitionsRequestData> call, CreatePartitionsTopic asked) {
+        String name = asked.name();
+        if (call.request().topics().findAll(name).size() > 1) {
+            return completedFuture(refusal(name, Errors.INVALID_REQUEST, "The request names this topic twice."));
+        }
+        CompletableFuture<CreatePartitionsTopicResult> grown = call.caller()
+                .freshTopic(name)
+                .thenCompose(feed -> {
+                    if (asked.count() <= Topics.partitionsOf(feed)) {
+                        return completedFuture(refusal(
+                                name,
+                                Errors.INVALID_PARTITIONS,
+                                "Topic already has %d partitions, and can only gain more."
+                                        .formatted(Topics.partitionsOf(feed))));
+                    }
+                    if (asked.assignments() != null && !asked.assignments().isEmpty()) {
+                        return completedFuture(refusal(
+                                name,
+                                Errors.INVALID_REPLICA_ASSIGNMENT,
+                                "Braid places replicas itself. Give only a number of partitions."));
+                    }
+                    return change(
+                                    call,
+                                    name,
+                                    new GrowTable(
+                                            name,
+                                            feed.identity(),
+                                            asked.count(),
+                                            call.request().validateOnly()))
+                            .thenApply(done -> new CreatePartitionsTopicResult().setName(name));
+                });
+        return KafkaErrors.orElse(
+                grown,
+                why -> refusal(
+                        name,
+                        why.code() == ErrorCode.INVALID_ARGUMENT || why.code() == ErrorCode.TOO_LARGE
+                                ? Errors.INVALID_PARTITIONS
+                                : KafkaErrors.ofTopic(why),
+                        why.getMessage()));
+    }
+
+    /** Completes once this node knows of the change too, since its client may ask about the topic next. */
+    static CompletableFuture<?> change(Call<?> call, String topic, Request<?> change) {
+        return call.awaited()
+                .thenCompose(waits -> call.caller().client.call(change))
+                .thenCompose(done -> call.caller().freshTopic(topic).handle((feed, gone) -> done));
+    }
+
+    private static CreatePartitionsTopicResult refusal(String topic, Errors error, String why) {
+        return new CreatePartitionsTopicResult()
+                .setName(topic)
+                .setErrorCode(error.code())
+                .setErrorMessage(why);
+    }
+}
