@@ -3,7 +3,7 @@
     <modelVersion>4.0.0</modelVersion>
     <groupId>braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.6.1</version>
     <packaging>pom</packaging>
     <name>Braid</name>
     <description>A change feed: every change of a partitioned database, through a few merged streams.</description>
@@ -12,6 +12,7 @@
         <module>protocol</module>
         <module>runtime</module>
         <module>testing/harness</module>
+        <module>testing/failures</module>
         <module>client</module>
         <module>raft</module>
         <module>storage</module>
@@ -158,6 +159,15 @@
                     <configuration>
                         <!-- Many tests start node processes of their own, so each JVM of tests gets eight cores. -->
                         <forkCount>0.125C</forkCount>
+                        <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+                        <properties>
+                            <!-- In a thread of its own, since a read from a pipe ignores an interrupt. -->
+                            <configurationParameters>
+                                junit.jupiter.execution.timeout.default = 10m
+                                junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+                                junit.jupiter.extensions.autodetection.enabled = true
+                            </configurationParameters>
+                        </properties>
                     </configuration>
                 </plugin>
                 <plugin>

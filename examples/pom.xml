@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.6.0</version>
+        <version>0.6.1</version>
     </parent>
     <artifactId>braid-examples</artifactId>
     <description>Tested programs to copy from.</description>
@@ -24,6 +24,12 @@
         <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-local</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-failures</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>
         </dependency>

@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.6.0</version>
+        <version>0.6.1</version>
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-bench</artifactId>
@@ -40,6 +40,12 @@
         <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-testing</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-failures</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>
         </dependency>

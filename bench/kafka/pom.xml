@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.6.0</version>
+        <version>0.6.1</version>
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-bench-kafka</artifactId>
@@ -36,6 +36,12 @@
             <groupId>org.apache.kafka</groupId>
             <artifactId>kafka-clients</artifactId>
             <version>${kafka.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-failures</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
         </dependency>
     </dependencies>
 

@@ -31,6 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +42,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class NettyNetworkTest {
     private static final Envelope PING = new Envelope(0, new Ping(0));
     private static final Envelope AS_NODE = new Envelope(0, Hello.of(0, 1, ""));
+
+    @AutoClose
+    private final HeldPort held = new HeldPort();
+
+    @AutoClose
+    private final HeldPort refusing = new HeldPort();
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final AtomicInteger writes = new AtomicInteger();
@@ -53,9 +60,7 @@ final class NettyNetworkTest {
 
     @BeforeEach
     void listen() throws IOException {
-        try (ServerSocket probe = loopbackServer()) {
-            port = probe.getLocalPort();
-        }
+        port = held.number();
         onLoop(this::listenOnPort);
     }
 
@@ -229,11 +234,7 @@ final class NettyNetworkTest {
 
     @Test
     void aClosedPortOrABadAddressEndsTheConnection() throws Exception {
-        int closedPort;
-        try (ServerSocket probe = loopbackServer()) {
-            closedPort = probe.getLocalPort();
-        }
-        connect(closedPort);
+        connect(refusing.number());
         assertThat(client.next()).isEqualTo("Connection refused");
         onLoop(() -> loop.network().connect("no port", client));
         assertThat(client.next()).asString().contains("HOST:PORT");

@@ -6,14 +6,13 @@ import braid.host.Connection;
 import braid.link.LinkProtocol.Time;
 import braid.wire.Envelope;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,14 +20,14 @@ import org.junit.jupiter.api.Timeout;
 final class SocketThreadTest {
     private static final int MESSAGES = 20_000;
 
+    @AutoClose
+    private final HeldPort held = new HeldPort();
+
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     @Test
     void aBurstCrossesBothWaysInOrderOnTheOwnersLoopAndThenTheCloseDoes() throws IOException {
-        String address;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + free.getLocalPort();
-        }
+        String address = "127.0.0.1:" + held.number();
         List<Long> echoed = new ArrayList<>();
         CompletableFuture<Void> closed = new CompletableFuture<>();
         NetworkOptions options = new NetworkOptions(10, 2, channel -> {}, (channel, to) -> {});

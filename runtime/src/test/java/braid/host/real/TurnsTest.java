@@ -9,12 +9,12 @@ import braid.wire.Bytes;
 import braid.wire.Envelope;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 final class TurnsTest implements Connection.Listener {
     private static final int MESSAGES = 20_000;
+
+    @AutoClose
+    private final HeldPort held = new HeldPort();
 
     private final List<Integer> heard = new ArrayList<>();
     private final CompletableFuture<String> closed = new CompletableFuture<>();
@@ -33,10 +36,7 @@ final class TurnsTest implements Connection.Listener {
     @ValueSource(ints = {0, 1})
     void aClientsBurstIsTakenAFewAtATimeInOrderAndBeforeItsClose(int socketThreads) throws IOException {
         InetAddress local = InetAddress.getLoopbackAddress();
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, local)) {
-            port = free.getLocalPort();
-        }
+        int port = held.number();
         ByteWriter burst = new ByteWriter();
         burst.writeRaw(Frames.PREAMBLE);
         Frames.Encoder encoder = new Frames.Encoder();

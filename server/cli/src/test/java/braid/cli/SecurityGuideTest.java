@@ -3,10 +3,9 @@ package braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import braid.local.Ports;
 import braid.local.Tools;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +32,10 @@ final class SecurityGuideTest {
     @Test
     void theGuideAloneGivesAClusterThatServesAllThreeFrontends() throws Exception {
         assumeTrue(Tools.has("curl") && Tools.has("kcat"));
-        int[] ports = freePorts(3 * HOSTS);
+        int[] ports = new int[3 * HOSTS];
+        for (int i = 0; i < ports.length; i++) {
+            ports[i] = Ports.reserveOne();
+        }
         String guide = Files.readString(Path.of("../../docs/security.md"));
         for (int host = 0; host < HOSTS; host++) {
             for (int frontend = 0; frontend < 3; frontend++) {
@@ -98,16 +100,5 @@ final class SecurityGuideTest {
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve(output).toFile())
                 .start();
-    }
-
-    private static int[] freePorts(int count) throws IOException {
-        List<ServerSocket> held = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        }
-        for (ServerSocket socket : held) {
-            socket.close();
-        }
-        return held.stream().mapToInt(ServerSocket::getLocalPort).toArray();
     }
 }

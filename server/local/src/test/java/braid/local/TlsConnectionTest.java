@@ -29,7 +29,6 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -172,9 +171,7 @@ final class TlsConnectionTest {
                 .sslProvider(engine)
                 .protocols("TLSv1.3")
                 .build();
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
+        port = Ports.reserveOne();
         NettyLoop loop = start(channel -> {
             channel.pipeline().addLast(belowTls.get(), context.newHandler(channel.alloc()));
             accepted.complete(channel);

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
+import braid.local.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,9 +102,7 @@ class CrewTest {
     }
 
     private static InetSocketAddress freeAddress() throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new InetSocketAddress(free.getInetAddress(), free.getLocalPort());
-        }
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.reserveOne());
     }
 
     private static Future<Crew> meet(Share share, InetSocketAddress address) {

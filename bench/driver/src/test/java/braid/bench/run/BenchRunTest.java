@@ -9,10 +9,10 @@ import braid.bench.run.MemoryTarget.Change;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
+import braid.local.Ports;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -197,10 +197,7 @@ class BenchRunTest {
 
     private static JsonNode runOnThree(Consumer<MemoryTarget> setUp) throws Exception {
         Workload workload = workload();
-        InetSocketAddress leader;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            leader = new InetSocketAddress(free.getInetAddress(), free.getLocalPort());
-        }
+        InetSocketAddress leader = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.reserveOne());
         ExecutorService threads = Executors.newCachedThreadPool();
         try (MemoryTarget target = new MemoryTarget(workload)) {
             setUp.accept(target);
