@@ -11,6 +11,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import braid.wire.StoredVersion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -27,9 +28,6 @@ final class CopyFile {
     private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
     private static final String NEXT_NAME = "catalog.next";
     private static final int MARK = 0x42_43_41_54; // BCAT
-    /** Earlier formats are the same, but 2 has no record of eras and a small epoch, and no feed in 1 has horizons. */
-    private static final int FORMAT = 3;
-
     private static final int HEADER_BYTES = 6;
     private static final int CHECKSUM_BYTES = 4;
 
@@ -113,11 +111,11 @@ final class CopyFile {
             return null;
         }
         long format = in.readFixed(2);
-        if (format > FORMAT) {
+        if (format > StoredVersion.CURRENT) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "The catalog on this disk has format %d, and this release reads up to %d. Run a newer release."
-                            .formatted(format, FORMAT));
+                            .formatted(format, StoredVersion.CURRENT));
         }
         return Records.read(in, Content.class);
     }
@@ -165,7 +163,7 @@ final class CopyFile {
         }
         ByteWriter out = new ByteWriter();
         out.writeFixed(MARK, 4);
-        out.writeFixed(FORMAT, 2);
+        out.writeFixed(StoredVersion.CURRENT, 2);
         Records.write(out, Content.class, content);
         out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
         Disk disk = host.disk();

@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.StoredVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,11 @@ import org.jspecify.annotations.Nullable;
 record SegmentHeader(long number, long floor, int salt) {
     static final int BYTES = 32;
     private static final int MAGIC = 0x42524A4C;
-    /** Version 1 is the same, but has fewer kinds of record. */
-    private static final int VERSION = 2;
 
     Bytes encode() {
         ByteWriter out = new ByteWriter(BYTES);
         out.writeFixed(MAGIC, 4);
-        out.writeFixed(VERSION, 4);
+        out.writeFixed(StoredVersion.CURRENT, 4);
         out.writeFixed(number, 8);
         out.writeFixed(floor, 8);
         out.writeFixed(salt, 4);
@@ -42,11 +41,11 @@ record SegmentHeader(long number, long floor, int salt) {
             return null;
         }
         long version = in.readFixed(4);
-        if (version < 1 || version > VERSION) {
+        if (version < 1 || version > StoredVersion.CURRENT) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "The file %s has format version %d, but this program reads up to %d. Run the release that wrote it."
-                            .formatted(name, version, VERSION));
+                            .formatted(name, version, StoredVersion.CURRENT));
         }
         return new SegmentHeader(in.readFixed(8), in.readFixed(8), (int) in.readFixed(4));
     }

@@ -10,6 +10,7 @@ import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.StoredVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,14 +141,16 @@ class JournalTest {
         save("record");
         ByteWriter header = new ByteWriter();
         header.writeRaw(new SegmentHeader(1, 1, 0).encode());
-        header.setFixed(4, 3, 4);
+        header.setFixed(4, StoredVersion.CURRENT + 1, 4);
         header.setFixed(28, header.view().slice(0, 28).checksum(), 4);
         try (Disk.File file = disk.open("journal-0")) {
             file.write(0, header.view());
             file.sync();
         }
         long written = disk.bytesWritten();
-        assertThatThrownBy(this::restart).isInstanceOf(BraidException.class).hasMessageContaining("version 3");
+        assertThatThrownBy(this::restart)
+                .isInstanceOf(BraidException.class)
+                .hasMessageContaining("version " + (StoredVersion.CURRENT + 1));
         assertThat(disk.bytesWritten()).isEqualTo(written);
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.host.real.Address;
 import braid.local.LocalCluster;
+import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -59,10 +60,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
 final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
+    private static final List<String> MADE_BY_KAFKA = List.of("payments", "ledger");
+    private static final List<String> BEFORE_PINNED_TABLES = List.of("0.3.0", "0.4.0", "0.5.0");
 
     /** Where a reply of version 3 to a produce request for one partition of "ledger" has its error. */
     private static final int PRODUCE_ERROR_AT = 24;
@@ -243,10 +246,19 @@ final class EventfulUpgradeTest {
                     .map("{\"key\": \"%s\", \"value\": \"put\"}\n"::formatted)
                     .collect(Collectors.joining());
             int saved = changesOf(table).size();
-            shell.pipe(lines, "put", table, "--file", "-").succeeded();
+            // In a pinned table the producer names the partition, and the recording one had another partitioner.
+            boolean isPinned = !BEFORE_PINNED_TABLES.contains(release) && MADE_BY_KAFKA.contains(table);
+            Map<String, Integer> named = new HashMap<>();
+            Shell.Result put = shell.pipe(lines, "put", table, "--file", "-");
+            if (isPinned) {
+                put.failedWith(ErrorCode.INVALID_ARGUMENT);
+                before.forEach(record -> named.put(record.key, record.partition));
+            } else {
+                put.succeeded();
+            }
             try (var producer = new KafkaProducer<>(kafka(), new StringSerializer(), new StringSerializer())) {
                 var sent = keys.stream()
-                        .map(key -> producer.send(new ProducerRecord<>(table, key, "produced")))
+                        .map(key -> producer.send(new ProducerRecord<>(table, named.get(key), key, "produced")))
                         .toList();
                 for (var result : sent) {
                     result.get();
@@ -254,7 +266,7 @@ final class EventfulUpgradeTest {
             }
 
             List<JsonNode> changes = changesOf(table);
-            assertThat(changes).hasSize(saved + 2 * keys.size());
+            assertThat(changes).hasSize(saved + (isPinned ? 1 : 2) * keys.size());
             assertThat(changes.stream()
                             .map(change -> List.of(change.get("key"), change.get("partition")))
                             .distinct())

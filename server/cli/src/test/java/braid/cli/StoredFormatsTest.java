@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Kind;
 import braid.wire.Message;
 import braid.wire.Records;
+import braid.wire.StoredVersion;
 import braid.wire.Tag;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -24,11 +25,13 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A record's fields in their order, a choice's tags and an enum's names are the stored format. This lists them, a line
- * each, and lets nobody take away a line that a release had. After a release, copy {@code target/stored-formats.txt} to
- * {@code src/test/releases}. If you only rename a class or a field, rename it there too.
+ * each, and lets nobody take away a line that a release had, or add one under that release's {@link StoredVersion}. After a
+ * release, copy {@code target/stored-formats.txt} to {@code src/test/releases}. If you only rename a class or a field, rename it there too.
  */
 final class StoredFormatsTest {
     private static final String LIST = "stored-formats.txt";
+    private static final Path RELEASED = Path.of("src/test/releases", LIST);
+    private static final String VERSION_LINE = "version " + StoredVersion.CURRENT;
 
     /** These are encoded only on their way between processes. */
     private static final String NEVER_STORED = "(RaftMessage|MonitorProtocol|LeaderTime)\\b.*";
@@ -37,7 +40,7 @@ final class StoredFormatsTest {
     private final Set<Class<?>> seen = new HashSet<>();
 
     @Test
-    void whatAReleaseCouldStoreIsOnlyAddedTo() throws IOException {
+    void whatAReleaseCouldStoreIsOnlyAddedToAndUnderANewVersion() throws IOException {
         new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("braid").stream()
                         .filter(StoredFormatsTest::encodesRecords)
@@ -46,13 +49,23 @@ final class StoredFormatsTest {
                         .filter(type -> !Message.class.isAssignableFrom(type))
                         .forEach(this::describe);
         lines.removeIf(line -> line.matches(NEVER_STORED));
+        lines.add(VERSION_LINE);
         Files.write(Path.of("target", LIST), lines);
 
-        List<String> released = Files.readAllLines(Path.of("src/test/releases", LIST));
+        List<String> released = Files.readAllLines(RELEASED);
         assertThat(released)
-                .isNotEmpty()
-                .filteredOn(line -> !lines.contains(line))
+                .anyMatch(line -> line.startsWith("version "))
+                .filteredOn(line -> !line.startsWith("version ") && !lines.contains(line))
                 .isEmpty();
+        if (isVersionReleased()) {
+            assertThat(lines)
+                    .as("The last release would skip what is new. Raise StoredVersion.CURRENT.")
+                    .isSubsetOf(released);
+        }
+    }
+
+    static boolean isVersionReleased() throws IOException {
+        return Files.readAllLines(RELEASED).contains(VERSION_LINE);
     }
 
     private static boolean encodesRecords(JavaClass type) {
