@@ -1,8 +1,8 @@
 package braid.fanout;
 
-import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -152,7 +152,8 @@ final class Subscriber extends OutgoingSubscription {
         } else if (asking == null) {
             CompletableFuture<Void> answer = flows.judge.confirm(topic.view(), position, lineage);
             asking = answer;
-            Futures.whenDone(flows.loop(), answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
+            RequestBoundary.run(
+                    flows.loop(), () -> answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
             return false;
         }
         return checked;

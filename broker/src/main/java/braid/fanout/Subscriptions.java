@@ -6,6 +6,7 @@ import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol.Done;
+import braid.link.RequestBoundary;
 import braid.merge.Mergers;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -125,9 +126,9 @@ public final class Subscriptions {
                 && view.existsIn(known)
                 && request.lineage().recoveries() <= catalog.recoveries().size();
         CompletableFuture<Void> current = understood ? CompletableFuture.completedFuture(null) : catalog.refresh();
-        Futures.whenDone(
+        RequestBoundary.run(
                 context.loop(),
-                current.thenRun(() -> verify(request)),
+                () -> current.thenRun(() -> verify(request)),
                 verified -> subscriber.admit(),
                 subscriber::end);
     }
@@ -139,7 +140,7 @@ public final class Subscriptions {
         if (feed == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "The feed does not exist; it may have been dropped.");
         }
-        if (feed.identity() != view.identity() || request.lineage().recoveries() < 0) {
+        if (feed.identity() != view.identity()) {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
         }
         if (!view.existsIn(feed)) {

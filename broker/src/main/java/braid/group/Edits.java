@@ -174,8 +174,7 @@ final class Edits {
                                     || (done.stream() == report.stream()
                                             && !done.firstLayout()
                                             && done.feedIdentity()
-                                                    == group.feed().identity()
-                                            && done.position().stamp() >= 0)),
+                                                    == group.feed().identity())),
                     "A report is not of a stream of the group.");
         }
     }

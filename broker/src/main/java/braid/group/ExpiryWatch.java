@@ -8,8 +8,8 @@ import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
 import braid.group.CoordinatorProtocol.Unread;
 import braid.host.Loop;
-import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -141,7 +141,8 @@ final class ExpiryWatch {
             return ask(shard, feed, unchecked)
                     .thenRun(() -> keptByShard.put(shard, new Kept(trimmed, Set.copyOf(below))));
         });
-        Futures.whenDone(loop, checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
+        RequestBoundary.run(
+                loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
     }
 
     private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {

@@ -4,6 +4,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -54,6 +55,13 @@ record GroupRecord(
      */
     record Seat(
             Position position, int recoveries, long holder, long heir, long epoch, int leaderEpoch, long earliestAt) {
+        /** Releases up to 0.6.0 stored any numbers that a client committed. */
+        Seat {
+            position = position.nearestValid();
+            recoveries = Math.max(0, recoveries);
+            earliestAt = Math.max(Stamps.NONE, earliestAt);
+        }
+
         private Seat(Position position, Lineage lineage, long holder, long heir, long epoch) {
             this(position, lineage.recoveries(), holder, heir, epoch, lineage.leaderEpoch(), lineage.earliestAt());
         }

@@ -3,10 +3,12 @@ package braid.group;
 import braid.group.GroupRoom.Weight;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
+import braid.shard.RegisterRoom.Limit;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -46,6 +48,7 @@ final class GroupRegister {
     private @Nullable Register register;
     private @Nullable GroupRecord outline;
     private @Nullable BraidException noRoomForStreams;
+    private Limit nextLimit = Limit.QUOTA;
     private int feed;
     private boolean writing;
     private boolean refused;
@@ -143,6 +146,11 @@ final class GroupRegister {
         return queued.result;
     }
 
+    /** Lets the next write go beyond the groups' quota, as what cures a group must. */
+    void allowReserve() {
+        nextLimit = Limit.RESERVE;
+    }
+
     /** Ends writing for good: if this node leads again, it does so with a new coordinator. */
     void close() {
         closed = true;
@@ -151,6 +159,8 @@ final class GroupRegister {
     private void write() {
         List<Queued> batch = List.copyOf(queue);
         queue.clear();
+        Limit limit = nextLimit;
+        nextLimit = Limit.QUOTA;
         if (closed) {
             onDoubt(batch);
             return;
@@ -169,21 +179,26 @@ final class GroupRegister {
                     growing.add(queued);
                 }
                 answers.add(() -> queued.result.complete(null));
-            } catch (BraidException refusal) {
+            } catch (RuntimeException failure) {
+                BraidException refusal = RequestBoundary.refusalFor(loop, failure);
                 answers.add(() -> queued.result.completeExceptionally(refusal));
             }
         }
-        Futures.whenDone(loop, save(draft, tidy.apply(draft)), stamp -> onOutcome(false, answers), refusal -> {
-            if (refusal.code() == ErrorCode.TOO_LARGE) {
-                onFull(batch, growing, refusal);
-            } else {
-                onDoubt(batch);
-            }
-        });
+        GroupRecord result = draft;
+        RequestBoundary.run(
+                loop, () -> save(result, tidy.apply(result), limit), stamp -> onOutcome(false, answers), refusal -> {
+                    if (refusal.code() == ErrorCode.TOO_LARGE) {
+                        onFull(batch, growing, refusal);
+                    } else if (refusal.code() == ErrorCode.INTERNAL) {
+                        refuse(batch, queued -> refusal);
+                    } else {
+                        onDoubt(batch);
+                    }
+                });
     }
 
     /** Commits what a draft has become by tidying, if the node and the shard have room. */
-    private CompletableFuture<Long> save(@Nullable GroupRecord draft, @Nullable GroupRecord tidied) {
+    private CompletableFuture<Long> save(@Nullable GroupRecord draft, @Nullable GroupRecord tidied, Limit limit) {
         if (Objects.equals(tidied, stored())) {
             return shard.update(List.of());
         }
@@ -198,7 +213,7 @@ final class GroupRegister {
         CompletableFuture<Long> saved;
         if (full == null) {
             Runnable release = room.reserve(before, after);
-            saved = shard.update(List.of(new Put(key, revision(), value)))
+            saved = shard.update(List.of(new Put(key, revision(), value)), limit)
                     .whenComplete((stamp, error) -> release.run());
         } else {
             saved = shard.update(List.of()).thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
@@ -217,7 +232,8 @@ final class GroupRegister {
                 // dropped.
                 return save(
                         draft,
-                        tidied.withSeats(tidied.seats().subList(0, draft.seats().size())));
+                        tidied.withSeats(tidied.seats().subList(0, draft.seats().size())),
+                        limit);
             }
             noRoomForStreams = new BraidException(
                     ErrorCode.TOO_LARGE,

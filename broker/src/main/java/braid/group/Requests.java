@@ -205,6 +205,7 @@ final class Requests {
     }
 
     private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, GroupAuthorizer permit) {
+        coordinator.register.allowReserve();
         return manage(coordinator, permit, group -> Seek.apply(group, seek, context.catalog()), (before, after) -> {
             boolean repeat =
                     seek.ticket().revision() != coordinator.register.revision() && Seek.isNoMove(before, after);

@@ -18,7 +18,7 @@ public sealed interface Command {
     record Append(List<Batch> batches) implements Command {}
 
     @Tag(2)
-    record Update(List<Registers.Put> puts) implements Command {}
+    record Update(List<Registers.Put> puts, RegisterRoom.Limit limit) implements Command {}
 
     /** Seals the open window early, and perhaps ends its history file. */
     @Tag(3)

@@ -121,6 +121,9 @@ public final class PrefixCounts {
                     .thenCompose(slice ->
                             context.host().worker("prefix-count").submit(() -> spanOf(slice, at, request.prefixes())))
                     .thenCompose(span -> {
+                        if (span.through <= at.completeStamp()) { // Such a span would lead to itself for ever.
+                            throw new IllegalStateException("A count has made no progress at " + at);
+                        }
                         remember(at, span);
                         return from(Position.endOf(span.through), before + span.changes);
                     });

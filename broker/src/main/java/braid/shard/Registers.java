@@ -27,11 +27,8 @@ public final class Registers {
         public static final long KEEP_FIRST = -2;
     }
 
-    /** All registers of a shard together, so that they fit in a checkpoint. */
-    private static final long MAX_BYTES = 6 << 20;
-
     private final NavigableMap<String, Register> byKey = new TreeMap<>();
-    private long bytes;
+    private final RegisterRoom room = new RegisterRoom();
 
     Registers(List<Register> saved) {
         saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
@@ -48,24 +45,24 @@ public final class Registers {
                 .toList();
     }
 
-    /** Returns why puts cannot be applied, or null if they can. */
+    /** Returns why puts cannot be applied within their quotas, or null if they can. */
     @Nullable
     BraidException refusalOf(List<Put> puts) {
-        long growth = 0;
-        for (Put put : puts) {
+        return refusalOf(new Command.Update(puts, RegisterRoom.Limit.QUOTA));
+    }
+
+    /** Returns why an update cannot be applied, or null if it can. */
+    @Nullable
+    BraidException refusalOf(Command.Update update) {
+        RegisterRoom growth = new RegisterRoom();
+        for (Put put : update.puts()) {
             Register now = byKey.get(put.key);
             if (put.expected >= Put.ABSENT && put.expected != (now == null ? Put.ABSENT : now.stamp)) {
                 return new BraidException(ErrorCode.CONFLICT, "Register " + put.key + " has changed.");
             }
-            growth += sizeOf(put.key, put.value) - (now == null ? 0 : sizeOf(now.key, now.value));
+            growth.replace(put.key, now == null ? null : now.value, put.value);
         }
-        if (growth > 0 && bytes + growth > MAX_BYTES) {
-            return new BraidException(
-                    ErrorCode.TOO_LARGE,
-                    "A shard keeps at most " + (MAX_BYTES >> 20)
-                            + " MiB of records about groups and feeds. Drop some that are not needed.");
-        }
-        return null;
+        return room.refusalOf(growth, update.limit());
     }
 
     /** Applies puts, and returns what changed. */
@@ -89,10 +86,6 @@ public final class Registers {
 
     private void set(Register register) {
         Register old = register.value == null ? byKey.remove(register.key) : byKey.put(register.key, register);
-        bytes += sizeOf(register.key, register.value) - (old == null ? 0 : sizeOf(old.key, old.value));
-    }
-
-    private static int sizeOf(String key, @Nullable Bytes value) {
-        return value == null ? 0 : key.length() + value.length() + 16;
+        room.replace(register.key, old == null ? null : old.value, register.value);
     }
 }

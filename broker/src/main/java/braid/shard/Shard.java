@@ -216,7 +216,11 @@ public final class Shard implements StateMachine {
 
     /** Sets registers, all or none; {@code CONFLICT} if one is not as expected. */
     public CompletableFuture<Long> update(List<Registers.Put> puts) {
-        return submit(new Update(puts));
+        return update(puts, RegisterRoom.Limit.QUOTA);
+    }
+
+    public CompletableFuture<Long> update(List<Registers.Put> puts, RegisterRoom.Limit limit) {
+        return submit(new Update(puts, limit));
     }
 
     /**
@@ -464,7 +468,7 @@ public final class Shard implements StateMachine {
     }
 
     private @Nullable BraidException applyUpdate(Update update) {
-        BraidException refusal = registers.refusalOf(update.puts());
+        BraidException refusal = registers.refusalOf(update);
         if (refusal != null) {
             return refusal;
         }

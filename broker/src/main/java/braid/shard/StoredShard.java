@@ -48,7 +48,7 @@ public final class StoredShard {
                 new Sequencer().apply(entry.stamp(), block, sessions, unsealed::append);
             } else if (command instanceof Command.Append append) {
                 new Sequencer().apply(entry.stamp(), append.batches(), sessions, unsealed::append);
-            } else if (command instanceof Command.Update update && registers.refusalOf(update.puts()) == null) {
+            } else if (command instanceof Command.Update update && registers.refusalOf(update) == null) {
                 registers.apply(entry.stamp(), update.puts());
             } else if (entry.termStart() != null) {
                 sessions.forgetByCountOnly();

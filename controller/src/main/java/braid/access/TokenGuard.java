@@ -2,11 +2,11 @@ package braid.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
+import braid.link.RequestBoundary;
 import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -130,7 +130,7 @@ final class TokenGuard implements Access {
         Consumer<BraidException> refuse = message instanceof Subscribe subscribe
                 ? why -> link.send(new Ended(subscribe.id(), Failure.of(why)))
                 : link::refuse;
-        Futures.whenDone(context.loop(), check, allowed -> refuse.accept(justLearnt("feed")), refuse);
+        RequestBoundary.run(context.loop(), () -> check, allowed -> refuse.accept(justLearnt("feed")), refuse);
     }
 
     @Override

@@ -13,6 +13,7 @@ import braid.link.Futures;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -285,7 +286,8 @@ public final class Editor {
                 lastInDoubt = false;
                 return result;
             });
-        } catch (BraidException refusal) {
+        } catch (RuntimeException failure) {
+            BraidException refusal = RequestBoundary.refusalFor(context.loop(), failure);
             return shard.close(Stamps.NONE).thenCompose(stamp -> CompletableFuture.failedFuture(refusal));
         }
     }

@@ -1,7 +1,7 @@
 package braid.monitor;
 
 import braid.host.Loop;
-import braid.link.Futures;
+import braid.link.RequestBoundary;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -36,7 +36,8 @@ final class CachedValue<T> {
         Runnable makeDo = () -> result.complete(Optional.ofNullable(known)
                 .filter(last -> loop.nowMicros() - last.since < maxAgeMicros + STALE_MICROS)
                 .map(Dated::value));
-        Futures.whenDone(loop, gathering.value, value -> result.complete(Optional.of(value)), no -> makeDo.run());
+        RequestBoundary.<T>run(
+                loop, gathering::value, value -> result.complete(Optional.of(value)), no -> makeDo.run());
         if (!result.isDone()) {
             loop.schedule(Math.max(0, gathering.since + patienceMicros - loop.nowMicros()), makeDo);
         }

@@ -90,12 +90,20 @@ final class Rig {
     }
 
     int coordinatorOf(Team team) {
-        int shard = GroupRouter.shardOf(team.name, feed().shards());
+        return leaderOf(GroupRouter.shardOf(team.name, feed().shards()));
+    }
+
+    private int leaderOf(int shard) {
         return IntStream.range(0, nodes.length)
                 .filter(node -> host(node).isUp()
                         && nodes[node].shards().get(shard).replica().isLeader())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    Shard leadingShardOf(String group) {
+        int shard = GroupRouter.shardOf(group, feed().shards());
+        return nodes[leaderOf(shard)].shards().get(shard);
     }
 
     long entriesInShardOf(Team team) {

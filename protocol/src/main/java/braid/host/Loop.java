@@ -56,4 +56,7 @@ public interface Loop extends Executor {
 
     /** Reports a bug or a failed disk. A node stops at once. A task that throws has the same effect. */
     void fail(Throwable cause);
+
+    /** Counts a bug that has cost only one request, and returns how many there have been. A simulation fails instead. */
+    long countInternalError(Throwable bug);
 }

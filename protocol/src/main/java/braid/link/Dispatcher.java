@@ -53,7 +53,7 @@ public final class Dispatcher {
         check(earlier == null, "A message has two handlers", type);
     }
 
-    /** Answers requests. A {@link BraidException}, thrown or in the future, is sent as the reply. */
+    /** Answers requests. A {@link BraidException}, thrown or in the future, is sent as the reply. For the rest see {@link RequestBoundary}. */
     public <R extends Message, Q extends Request<R>> void serve(
             Class<Q> type, BiFunction<Link, Q, CompletableFuture<R>> handler) {
         var earlier = servers.put(type, (link, message) -> handler.apply(link, type.cast(message)));
@@ -86,12 +86,7 @@ public final class Dispatcher {
     }
 
     CompletableFuture<? extends Message> answer(Link link, Message request) {
-        try {
-            return guard.answer(
-                    link, request, passed -> handlerOf(passed, servers).apply(link, passed));
-        } catch (BraidException refusal) {
-            return CompletableFuture.failedFuture(refusal);
-        }
+        return guard.answer(link, request, passed -> handlerOf(passed, servers).apply(link, passed));
     }
 
     private static <H> H handlerOf(Message message, Map<Class<?>, H> handlers) {

@@ -57,7 +57,7 @@ public final class Futures {
     public static <T> CompletableFuture<T> within(Loop loop, long micros, CompletableFuture<T> future, T otherwise) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Loop.Timer timer = loop.schedule(micros, () -> result.complete(otherwise));
-        whenDone(loop, future, result::complete, refusal -> result.complete(otherwise));
+        RequestBoundary.<T>run(loop, () -> future, result::complete, refusal -> result.complete(otherwise));
         return result.whenComplete((value, failure) -> timer.cancel());
     }
 
@@ -77,7 +77,7 @@ public final class Futures {
 
     private static <T> void retry(
             Loop loop, BooleanSupplier goOn, Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> result) {
-        whenDone(loop, attempt.get(), result::complete, refusal -> {
+        RequestBoundary.<T>run(loop, attempt, result::complete, refusal -> {
             if (refusal.isRetryable() && goOn.getAsBoolean()) {
                 loop.schedule(refusal.retryAfterMillis() * 1000L, () -> retry(loop, goOn, attempt, result));
             } else {

@@ -364,7 +364,8 @@ public final class Link {
             requestsOpen--;
             send(-call, message);
         };
-        Futures.whenDone(links.loop, links.dispatcher.answer(this, request), reply, no -> reply.accept(Failure.of(no)));
+        RequestBoundary.<Message>run(
+                links.loop, () -> links.dispatcher.answer(this, request), reply, no -> reply.accept(Failure.of(no)));
     }
 
     private static void onReply(@Nullable Call call, Message message) {
@@ -390,6 +391,11 @@ public final class Link {
                 }
             } catch (BraidException refusal) {
                 refuse(refusal);
+            } catch (RuntimeException bug) {
+                if (dialled || node() != LinkProtocol.CLIENT) {
+                    throw bug; // What a node sends without asking for a reply drives replication and shared flows.
+                }
+                refuse(RequestBoundary.refusalFor(links.loop, bug));
             }
         }
 

@@ -34,6 +34,7 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     private static final byte[] TO_BASE64 = translation(SORTED, BASE64);
 
     public Cursor {
+        requireValid(position, lineage);
         lineage = lineage.at(position);
         firstLayout &= stream >= 0; // The whole feed and a partition are the same in every layout.
     }
@@ -45,6 +46,16 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     /** Makes a cursor that vouches for no history. */
     public Cursor(long feedIdentity, int stream, Position position, int recoveries) {
         this(feedIdentity, stream, position, Lineage.of(recoveries));
+    }
+
+    /** Throws {@code CURSOR_DAMAGED} if a client's numbers are outside their ranges. */
+    public static void requireValid(Position position, Lineage lineage) {
+        if (!position.nearestValid().equals(position)) {
+            throw damaged("no stream has " + position);
+        }
+        if (lineage.recoveries() < 0 || lineage.earliestAt() < 0) {
+            throw damaged("its count of recoveries or its start is negative");
+        }
     }
 
     public int recoveries() {

@@ -44,7 +44,7 @@ public final class Page {
                     to,
                     (parts & HAS_HAND_OFF) == 0 ? null : Records.read(in, HandOff.class),
                     (parts & HAS_DATES) == 0 ? ChangeDates.NONE : Records.read(in, ChangeDates.class),
-                    new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
+                    new Lineage(in.readInt(), in.readInt(), in.readSigned()),
                     Records.readList(in, Piece.class));
             page.encoded = List.of(new Bytes(in.array(), start, in.position() - start));
             return page;

@@ -58,12 +58,12 @@ public record Piece(
             return new Piece(
                     in.readSigned(),
                     in.readSigned(),
-                    (int) in.readSigned(),
-                    (int) in.readSigned(),
+                    in.readInt(),
+                    in.readInt(),
                     in.readSized(),
                     in.readSigned(),
                     in.readByte() != 0,
-                    (int) in.readSigned(),
+                    in.readInt(),
                     in.readSized());
         }
     };

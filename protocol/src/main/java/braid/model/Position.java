@@ -12,6 +12,9 @@ import java.util.function.BiFunction;
 public record Position(long stamp, long partition, long sequence) implements Comparable<Position> {
     public static final Position START = passed(Stamps.NONE);
 
+    /** The most that a {@link Cursor} has room for. */
+    private static final long LAST_SEQUENCE = (1L << 48) - 1;
+
     /** Returns the point after every change with this stamp, but before any hand-off at it. */
     public static Position endOf(long stamp) {
         return new Position(stamp, PartitionIds.END, 0);
@@ -30,6 +33,19 @@ public record Position(long stamp, long partition, long sequence) implements Com
         out.writeSigned(stamp);
         out.writeSigned(partition);
         out.writeSigned(sequence);
+    }
+
+    /** Returns this point if a stream can have it, and otherwise the one that has the same changes before it. */
+    public Position nearestValid() {
+        if (stamp < Stamps.NONE) {
+            return START;
+        } else if (partition < 0) {
+            return new Position(stamp, 0, 0);
+        } else if (partition > PartitionIds.END) {
+            return passed(stamp);
+        }
+        long valid = Math.max(0, Math.min(sequence, partition == PartitionIds.END ? 1 : LAST_SEQUENCE));
+        return valid == sequence ? this : new Position(stamp, partition, valid);
     }
 
     /** Returns the highest stamp of which nothing is left to read. */

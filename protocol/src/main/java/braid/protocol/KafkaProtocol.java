@@ -2,6 +2,8 @@ package braid.protocol;
 
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Cursor;
+import braid.model.Lineage;
 import braid.model.Position;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -111,6 +113,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(213)
     public record FindOffset(int feed, int stream, Goal goal, long given, Position position)
             implements Request<Offset> {
+        public FindOffset {
+            Cursor.requireValid(position, Lineage.NONE);
+        }
+
         public FindOffset(int feed, int stream, Goal goal, long given) {
             this(feed, stream, goal, given, Position.START);
         }

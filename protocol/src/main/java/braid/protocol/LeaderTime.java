@@ -23,7 +23,7 @@ public record LeaderTime(int tenure, long millis) {
 
         @Override
         public LeaderTime read(ByteReader in) {
-            return new LeaderTime((int) in.readSigned(), in.readSigned());
+            return new LeaderTime(in.readInt(), in.readSigned());
         }
     };
 }

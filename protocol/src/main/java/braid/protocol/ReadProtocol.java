@@ -129,6 +129,10 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(36)
     public record Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes, String group)
             implements Message {
+        public Subscribe {
+            Cursor.requireValid(after, lineage);
+        }
+
         public Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes) {
             this(id, view, after, lineage, creditBytes, "");
         }
@@ -146,8 +150,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
 
             @Override
             public Deliver read(ByteReader in) {
-                return new Deliver(
-                        (int) in.readSigned(), Page.FIELDS.read(in), Records.readList(in, Dates.Shift.class));
+                return new Deliver(in.readInt(), Page.FIELDS.read(in), Records.readList(in, Dates.Shift.class));
             }
         };
 

@@ -146,14 +146,14 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Override
             public Batch read(ByteReader in) {
                 return new Batch(
-                        (int) in.readSigned(),
+                        in.readInt(),
                         in.readSigned(),
                         in.readSigned(),
                         in.readSigned(),
                         in.readSigned(),
                         in.readSized(),
                         in.readByte() != 0,
-                        in.hasRemaining() ? (int) in.readSigned() : 0,
+                        in.hasRemaining() ? in.readInt() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
                         in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
                         in.hasRemaining() ? in.readSigned() : ANY_TABLES,
@@ -307,7 +307,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Override
             public Ack read(ByteReader in) {
                 return new Ack(
-                        (int) in.readSigned(),
+                        in.readInt(),
                         in.readSigned(),
                         in.readSigned(),
                         in.readSigned(),
@@ -315,7 +315,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         Records.readNullable(in, Failure.class),
                         Records.readNullable(in, LeaderTime.class),
                         in.readSigned(),
-                        (int) in.readSigned(),
+                        in.readInt(),
                         in.readSigned());
             }
         };

@@ -81,6 +81,19 @@ public final class ByteReader {
         return (value >>> 1) ^ -(value & 1);
     }
 
+    /** Reads a signed number that must fit in an int. */
+    public int readInt() {
+        return exactInt(readSigned());
+    }
+
+    /** Narrows a decoded number, or throws {@link MalformedException}. */
+    public static int exactInt(long value) {
+        if (value != (int) value) {
+            throw new MalformedException("The number " + value + " is too large for its field");
+        }
+        return (int) value;
+    }
+
     public long[] readLongs() {
         long[] values = new long[readCount(Long.BYTES)];
         for (int i = 0; i < values.length; i++) {

@@ -33,7 +33,7 @@ final class Formats {
         if (type == long.class || type == Long.class) {
             return new Plain(0L, (out, value) -> out.writeSigned((Long) value), ByteReader::readSigned);
         } else if (type == int.class || type == Integer.class) {
-            return new Plain(0, (out, value) -> out.writeSigned((Integer) value), in -> (int) in.readSigned());
+            return new Plain(0, (out, value) -> out.writeSigned((Integer) value), ByteReader::readInt);
         } else if (type == boolean.class) {
             return new Plain(false, (out, value) -> out.writeByte((Boolean) value ? 1 : 0), in -> in.readByte() != 0);
         } else if (type == Bytes.class) {
@@ -47,7 +47,9 @@ final class Formats {
                     new int[0],
                     (out, value) -> out.writeLongs(
                             Arrays.stream((int[]) value).asLongStream().toArray()),
-                    in -> Arrays.stream(in.readLongs()).mapToInt(n -> (int) n).toArray());
+                    in -> Arrays.stream(in.readLongs())
+                            .mapToInt(ByteReader::exactInt)
+                            .toArray());
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
         } else if (type.isSealed()) {

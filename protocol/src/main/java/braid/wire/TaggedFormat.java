@@ -57,7 +57,7 @@ final class TaggedFormat implements Format {
 
     @Override
     public Object read(ByteReader in) {
-        int tag = (int) in.readVarint();
+        int tag = ByteReader.exactInt(in.readVarint());
         Choice choice = byTag.get(tag);
         if (choice == null) {
             throw new MalformedException("Unknown tag " + tag);

@@ -75,4 +75,13 @@ class RecordsTest {
             assertThatThrownBy(() -> Records.decode(Early.class, cut)).isInstanceOf(MalformedException.class);
         }
     }
+
+    @Test
+    void aNumberThatIsTooLargeForItsFieldIsNotCutDown() {
+        record Wide(long number) {}
+        record Narrow(int number) {}
+        Bytes encoded = Records.encode(Wide.class, new Wide((1L << 32) + 1));
+
+        assertThatThrownBy(() -> Records.decode(Narrow.class, encoded)).isInstanceOf(MalformedException.class);
+    }
 }

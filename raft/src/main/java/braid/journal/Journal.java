@@ -7,7 +7,6 @@ import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Worker;
 import braid.link.Futures;
-import braid.model.Limits;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -125,7 +124,6 @@ public final class Journal {
     /** Adds a record, whose parts the next {@link #sync()} joins and writes, and returns its place. */
     public RecordAddress append(List<Bytes> record) {
         int bytes = Bytes.lengthOf(record);
-        check(bytes <= Limits.FRAME_BYTES, "A record is too large for the journal", bytes);
         place(Frame.DATA, record);
         end = new EndMark(header.number(), length);
         return RecordAddress.of(header.number(), openFile(), length - bytes);

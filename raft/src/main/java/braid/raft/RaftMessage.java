@@ -133,6 +133,14 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     @Tag(17)
     public record Detour(int origin, int target, Electoral content) implements Body {}
 
+    /**
+     * Carries some of an {@link Install} that is too large for one message. A replica sees only the whole.
+     *
+     * @param part has the bytes from {@code offset} on of a state of {@code totalBytes}
+     */
+    @Tag(30)
+    public record InstallPart(Checkpoint part, int offset, int totalBytes) implements Body {}
+
     /** Returns this message with another body. */
     public RaftMessage with(Body other) {
         return new RaftMessage(shard, term, from, to, other);

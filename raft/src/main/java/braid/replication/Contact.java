@@ -52,6 +52,7 @@ final class Contact {
     /** The node's processes that are not replaced, each with the number of messages sent before it was known. */
     private final Map<Long, Long> claimants = new TreeMap<>();
 
+    private final CheckpointParts parts = new CheckpointParts();
     private List<RaftMessage> outbox = new ArrayList<>();
     private long outboxBytes;
     private long sent;
@@ -127,6 +128,7 @@ final class Contact {
 
     /** Until the new token comes back, nothing that was already under way can make the node seem alive. */
     void lose() {
+        parts.forget();
         token += 2;
         echo = 0;
         wantsUs = false;
@@ -193,7 +195,10 @@ final class Contact {
             listener.onMessagesLost(node);
         }
         for (RaftMessage raftMessage : message.raftMessages()) {
-            listener.onRaftMessage(node, raftMessage);
+            RaftMessage whole = parts.join(raftMessage);
+            if (whole != null) {
+                listener.onRaftMessage(node, whole);
+            }
         }
     }
 
@@ -218,7 +223,11 @@ final class Contact {
     }
 
     void send(RaftMessage raftMessage) {
-        add(raftMessage);
+        if (raftMessage.body() instanceof RaftMessage.Install install) {
+            CheckpointParts.cut(raftMessage, install.checkpoint()).forEach(this::add);
+        } else {
+            add(raftMessage);
+        }
         messageDue = true;
     }
 
@@ -291,6 +300,8 @@ final class Contact {
             }
         } else if (raftMessage.body() instanceof RaftMessage.Install install) {
             bytes += install.checkpoint().state().length();
+        } else if (raftMessage.body() instanceof RaftMessage.InstallPart next) {
+            bytes += next.part().state().length();
         }
         return bytes;
     }

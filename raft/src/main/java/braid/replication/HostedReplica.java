@@ -304,7 +304,12 @@ final class HostedReplica implements Replica {
         check(isLeader(), "Only a leader takes proposals", shard);
         check(payload.length() <= MAX_BYTES, "An entry is too large", shard, payload);
         node.commits().onEntriesFrom(node.self());
-        return touch().propose(stamp, payload);
+        try {
+            return touch().propose(stamp, payload);
+        } catch (RuntimeException bug) {
+            node.loop().fail(bug); // The caller may be a request, whose boundary would let the node go on.
+            throw bug;
+        }
     }
 
     @Override
@@ -312,7 +317,6 @@ final class HostedReplica implements Replica {
         if (removed) {
             return Futures.refused(ErrorCode.CLOSED, "Shard " + shard + " has left this node.");
         }
-        check(state.length() <= MAX_BYTES, "A checkpoint is too large", shard, state);
         touch().checkpoint(index, state);
         return whenSaved();
     }

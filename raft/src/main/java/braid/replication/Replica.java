@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Replica {
     int NO_LEADER = Raft.NO_LEADER;
 
-    /** The most that an entry's payload or a checkpoint's state may hold. */
+    /** The most that an entry's payload may hold. A checkpoint has no limit, since its state is committed already. */
     int MAX_BYTES = Limits.FRAME_BYTES - (64 << 10);
 
     /**

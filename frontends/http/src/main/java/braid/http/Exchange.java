@@ -7,6 +7,7 @@ import braid.client.Groups;
 import braid.host.real.MemoryBudget;
 import braid.json.Json;
 import braid.link.Futures;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.ClientPresence;
@@ -31,6 +32,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,15 +41,11 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One request and its answer. Used only on the frontend's loop. Once it has ended, whatever is sent is dropped. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
 final class Exchange {
     static final String JSON = "application/json";
-
-    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
     /** A step towards the answer. */
     interface Step {
@@ -250,12 +248,12 @@ final class Exchange {
     }
 
     void fail(Throwable failure) {
-        if (Futures.cause(failure) instanceof BraidException refusal) {
-            refuse(HttpErrors.statusOf(refusal.code()), refusal);
-        } else {
-            LOG.error("Cannot answer {} {}", request.method(), path(), failure);
-            fail(new BraidException(ErrorCode.INTERNAL, "This is a bug in Braid. The node's log has more."));
-        }
+        // The frontend has no disk. Its IOException is from the JSON library.
+        Throwable cause = Futures.cause(failure);
+        boolean ofJson = cause instanceof IOException || cause instanceof UncheckedIOException;
+        BraidException refusal =
+                RequestBoundary.refusalFor(site.loop, ofJson ? new IllegalArgumentException(cause) : cause);
+        refuse(HttpErrors.statusOf(refusal.code()), refusal);
     }
 
     /** Sends the next part of a good answer, compressed if the client takes that. The first part fixes the type. */

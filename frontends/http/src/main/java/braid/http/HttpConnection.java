@@ -6,6 +6,7 @@ import braid.host.real.InputBuffer;
 import braid.host.real.MemoryBudget;
 import braid.host.real.Sockets;
 import braid.link.Futures;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
@@ -181,6 +182,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!Sockets.isOtherSidesFault(cause)) {
+            var unused = RequestBoundary.refusalFor(site.loop, cause);
+        }
         channel.close();
     }
 

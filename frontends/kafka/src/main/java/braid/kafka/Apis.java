@@ -94,8 +94,10 @@ final class Apis {
         CompletableFuture<R> answer(Broker broker, KafkaConnection connection, Head head, Readable body) {
             Q parsed = request.get();
             connection.login.admit(parsed);
-            parsed.read(body, head.version());
-            return handler.apply(new Call<>(broker, connection, head, parsed));
+            return handler.apply(new Call<>(broker, connection, head, parse(() -> {
+                parsed.read(body, head.version());
+                return parsed;
+            })));
         }
     }
 
@@ -141,6 +143,21 @@ final class Apis {
 
     /** Reads a request's header, or throws if the connection cannot go on. */
     Head readHead(ByteBuffer frame) {
+        return parse(() -> headOf(frame));
+    }
+
+    /** Kafka's parser has no exception of its own for bad input. */
+    private static <T> T parse(Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (BraidException refusal) {
+            throw refusal;
+        } catch (RuntimeException malformed) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Its request is malformed: " + malformed);
+        }
+    }
+
+    private Head headOf(ByteBuffer frame) {
         short key = frame.getShort(0);
         short version = frame.getShort(Short.BYTES);
         Api<?, ?> api = byKey.get(key);

@@ -2,7 +2,7 @@ package braid.kafka;
 
 import braid.host.Loop;
 import braid.kafka.Claims.Claim;
-import braid.link.Futures;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,14 +105,29 @@ final class Fetch {
     }
 
     void attempt() {
-        if (done.isDone()) {
-            return;
+        step(() -> {
+            if (!call.connection().isOpen()) {
+                finish();
+            } else if (gather(false) || held) {
+                finishOrHold();
+            }
+        });
+    }
+
+    /** Most steps run in a timer or another's task, which a bug in this one fetch must not fail. */
+    private void step(Runnable work) {
+        try {
+            if (!done.isDone()) {
+                work.run();
+            }
+        } catch (RuntimeException bug) {
+            release(false);
+            done.completeExceptionally(bug);
         }
-        if (!call.connection().isOpen()) {
-            finish();
-        } else if (gather(false) || held) {
-            finishOrHold();
-        }
+    }
+
+    private Loop.Timer after(long micros, Runnable work) {
+        return call.broker().loop.schedule(micros, () -> step(work));
     }
 
     void onMore(long bytes) {
@@ -126,9 +141,9 @@ final class Fetch {
         Item item = new Item(name, asked);
         items.add(item);
         item.awaitsEnd = !call.connection().claims.isAsking(name); // One that an earlier fetch awaited in vain is slow.
-        Futures.whenDone(
+        RequestBoundary.run(
                 call.broker().loop,
-                call.connection()
+                () -> call.connection()
                         .claims
                         .toFetch(call, name, asked.fetchOffset())
                         .thenAccept(claim -> onClaimed(item, claim)),
@@ -168,7 +183,7 @@ final class Fetch {
         if (call.request().minBytes() >= PATIENT_BYTES && waitMicros > 0) {
             waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
         }
-        timer = loop.schedule(waitMicros, () -> {
+        timer = after(waitMicros, () -> {
             gather(false);
             finishOrHold();
         });
@@ -183,9 +198,9 @@ final class Fetch {
             if (timer != null) {
                 timer.cancel();
             }
-            timer = call.broker().loop.schedule(HOLD_FOR_END_MICROS, () -> {
+            timer = after(HOLD_FOR_END_MICROS, () -> {
                 holdsForEnds = false;
-                timer = call.broker().loop.schedule(HOLD_FOR_OPENING_MICROS, this::finish);
+                timer = after(HOLD_FOR_OPENING_MICROS, this::finish);
                 attempt();
             });
         }
@@ -257,12 +272,8 @@ final class Fetch {
         if (call.connection().isOpen()) {
             gather(true);
         }
-        boolean withRecords = items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0);
+        release(items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0));
         for (Item item : items) {
-            if (item.partition != null && item.place != null) {
-                item.place.onAnswered(item.chunks.endOr(item.position), withRecords);
-                item.partition.onAnswered(this, call.connection(), item.place);
-            }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
@@ -273,6 +284,17 @@ final class Fetch {
             leaveOutUnknownEnds();
         }
         done.complete(reply);
+    }
+
+    private void release(boolean withRecords) {
+        for (Item item : items) {
+            Partition partition = item.partition;
+            item.partition = null;
+            if (partition != null && item.place != null) {
+                item.place.onAnswered(item.chunks.endOr(item.position), withRecords);
+                partition.onAnswered(this, call.connection(), item.place);
+            }
+        }
     }
 
     /** librdkafka would store "unknown" over the watermarks that it has. Java's client and sarama need every partition. */

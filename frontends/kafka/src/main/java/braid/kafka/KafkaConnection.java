@@ -4,7 +4,7 @@ import braid.host.real.FrameReader;
 import braid.host.real.MemoryBudget;
 import braid.host.real.OutputMeter;
 import braid.host.real.Sockets;
-import braid.link.Futures;
+import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.WriteScope;
@@ -307,9 +307,17 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof IOException) {
             var unused = channel.close();
-        } else {
+        } else if (Sockets.isOtherSidesFault(cause)) {
             drop(cause.toString());
+        } else {
+            fail(cause);
         }
+    }
+
+    /** Kafka's protocol has no answer that fits every request. */
+    private void fail(Throwable failure) {
+        discardWaiting();
+        drop(RequestBoundary.refusalFor(broker.loop, failure).getMessage());
     }
 
     /** Under pressure each client gets one request at a time, and a large one waits in its socket. None is refused. */
@@ -453,9 +461,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     handover.end();
                 }
             }
-        } catch (RuntimeException malformed) {
-            discardWaiting();
-            drop(malformed.toString());
+        } catch (RuntimeException failure) {
+            fail(failure);
         } finally {
             advancing = false;
         }
@@ -501,8 +508,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         account(exchange, body.fields(), answer);
         var unused = answer.whenComplete((reply, failure) -> {
             if (failure != null) {
-                discardWaiting();
-                drop(Futures.cause(failure).toString());
+                fail(failure);
                 return;
             }
             exchange.reply = reply;

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -31,6 +32,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final long originNanos = System.nanoTime();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicLong internalErrors = new AtomicLong();
     private final Consumer<Throwable> onFailure;
     private final NettyNetwork network;
     private final EventLoop thread;
@@ -104,6 +106,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
         if (stop()) {
             onFailure.accept(cause);
         }
+    }
+
+    @Override
+    public long countInternalError(Throwable bug) {
+        return internalErrors.incrementAndGet();
+    }
+
+    public long internalErrors() {
+        return internalErrors.get();
     }
 
     /** Runs the tasks already given, writes what they sent, and closes all sockets. Waits, except on the loop. */

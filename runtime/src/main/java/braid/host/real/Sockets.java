@@ -21,6 +21,7 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.handler.codec.CodecException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -95,5 +96,10 @@ public final class Sockets {
         return new BraidException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Cannot listen on " + address + " (" + reason + "). Choose an address of this machine.");
+    }
+
+    /** Returns whether what a pipeline has caught is a broken connection or bytes that cannot be decoded, and no bug. */
+    public static boolean isOtherSidesFault(Throwable caught) {
+        return caught instanceof IOException || caught instanceof CodecException;
     }
 }

@@ -74,6 +74,7 @@ abstract class SmallHeapFixture {
                         .contains(node);
             }
             assertServesEveryProtocol();
+            assertNoInternalErrors();
         } finally {
             closeKept();
         }
@@ -117,6 +118,22 @@ abstract class SmallHeapFixture {
                 .partitionResponses()
                 .get(0)
                 .errorCode();
+    }
+
+    private void assertNoInternalErrors() throws IOException, InterruptedException {
+        for (int node = 0; node < cluster.size(); node++) {
+            HttpRequest get = HttpRequest.newBuilder(URI.create("http://" + cluster.httpAddress(node) + "/metrics"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .build();
+            assertThat(http.send(get, HttpResponse.BodyHandlers.ofString())
+                            .body()
+                            .lines()
+                            .filter(line -> line.startsWith("braid_internal_errors_total")))
+                    .as(Files.readString(cluster.log(node)))
+                    .singleElement()
+                    .asString()
+                    .endsWith(" 0");
+        }
     }
 
     /** Writes a large value through each port of node 0, and reads all three back. */

@@ -65,6 +65,10 @@ final class FrontendPort implements AutoCloseable {
         }
     }
 
+    List<NettyLoop> loops() {
+        return workers.stream().map(worker -> worker.loop).toList();
+    }
+
     @Override
     public void close() {
         workers.forEach(worker -> worker.loop.close());

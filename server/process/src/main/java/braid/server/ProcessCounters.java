@@ -1,18 +1,23 @@
 package braid.server;
 
+import braid.host.real.NettyLoop;
 import braid.peer.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
-/** What the process costs its machine. A figure that the system does not give is 0. */
+/** What the process costs its machine, and the bugs that it has survived. A figure that the system does not give is 0. */
 final class ProcessCounters {
     private static final Path STATUS = Path.of("/proc/self/status");
 
     private ProcessCounters() {}
 
-    static void addTo(Counters counters) {
+    static void addTo(Counters counters, List<NettyLoop> loops) {
+        counters.add(
+                "internal_errors_total",
+                () -> loops.stream().mapToLong(NettyLoop::internalErrors).sum());
         counters.add("process_cpu_micros_total", ProcessCounters::cpuMicros);
         counters.add("resident_bytes", () -> statusBytes("VmRSS:"));
         counters.add("peak_resident_bytes", () -> statusBytes("VmHWM:"));

@@ -4,8 +4,10 @@ import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
+import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
+import braid.host.real.Watchdog;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
@@ -15,10 +17,12 @@ import braid.shard.Anchor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,10 +35,13 @@ public final class Server implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long SWEEP_MICROS = 1_000_000;
+    private static final Duration LONGEST_TASK = Duration.ofMinutes(1);
 
     private final MemoryBudget budget = MemoryBudget.ofHeap();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<FrontendPort> frontends = new ArrayList<>();
+    private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+    private final Watchdog watchdog = new Watchdog(LONGEST_TASK);
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
@@ -77,6 +84,7 @@ public final class Server implements AutoCloseable {
             List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
             Node node = server.startNode();
+            server.watch(server.host.loop());
             wanted.forEach(frontend -> server.open(frontend, node));
         } catch (RuntimeException e) {
             server.close();
@@ -94,6 +102,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         failure.cancel(false);
+        watchdog.close();
         try (host) {
             frontends.forEach(FrontendPort::close);
         }
@@ -108,7 +117,7 @@ public final class Server implements AutoCloseable {
                 }
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
-                ProcessCounters.addTo(node.context().counters());
+                ProcessCounters.addTo(node.context().counters(), loops);
                 Tenants tenants = node.context().counters().tenants();
                 tenants.limitConnections(Settings.maxConnectionsIn(file));
                 tenants.watch(Resource.MEMORY, budget::byToken);
@@ -125,8 +134,14 @@ public final class Server implements AutoCloseable {
 
     private void open(Frontend frontend, Node node) {
         var shared = new FrontendContext.Shared(node, file, protection.frontendsToken(), budget);
-        frontends.add(
-                new FrontendPort(frontend, shared, protection, host.loop().places(), failure::completeExceptionally));
+        var port = new FrontendPort(frontend, shared, protection, host.loop().places(), failure::completeExceptionally);
+        frontends.add(port);
+        port.loops().forEach(this::watch);
+    }
+
+    private void watch(NettyLoop loop) {
+        loops.add(loop);
+        watchdog.watch(loop);
     }
 
     private static void haltAtEndOfInput() {

@@ -25,6 +25,8 @@ public final class SimHost implements Host {
     private long clockOffsetMicros;
     private long heapBytes = Host.super.heapBytes();
     private Consumer<Throwable> onFailure;
+    private Consumer<Throwable> onInternalError;
+    private long internalErrors;
 
     SimHost(World world, String name, SplittableRandom random) {
         this.world = world;
@@ -32,6 +34,7 @@ public final class SimHost implements Host {
         this.random = random;
         this.disk = new SimDisk(random.split());
         this.onFailure = cause -> world.fail(name, cause);
+        this.onInternalError = onFailure;
         this.process = new SimProcess(this, random.split());
     }
 
@@ -139,6 +142,11 @@ public final class SimHost implements Host {
         onFailure = listener;
     }
 
+    /** Says who hears of a bug that the process survives. By default that too ends the whole run. */
+    public void onInternalError(Consumer<Throwable> listener) {
+        onInternalError = listener;
+    }
+
     @Override
     public String toString() {
         return name;
@@ -159,5 +167,10 @@ public final class SimHost implements Host {
     void failed(Throwable cause) {
         kill();
         onFailure.accept(cause);
+    }
+
+    long countInternalError(Throwable bug) {
+        onInternalError.accept(bug);
+        return ++internalErrors;
     }
 }

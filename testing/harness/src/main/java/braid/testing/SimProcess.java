@@ -72,6 +72,11 @@ final class SimProcess implements Loop, Network {
     }
 
     @Override
+    public long countInternalError(Throwable bug) {
+        return host.countInternalError(bug);
+    }
+
+    @Override
     public Connection connect(String address, Connection.Listener listener) {
         return world.network().connect(this, address, listener);
     }
