@@ -61,6 +61,7 @@ final class LagMeter {
     private final Map<Place, CompletableFuture<Long>> oldestAfter = new HashMap<>();
     private final Map<Place, CompletableFuture<Long>> oldestAfterBefore;
     private @Nullable StreamShares shares;
+    private @Nullable CompletableFuture<Long> clocksCompared;
 
     LagMeter(NodeContext context) {
         this(context, waitingOnceForEachShard(context), null);
@@ -87,7 +88,11 @@ final class LagMeter {
     }
 
     CompletableFuture<GroupStatus> measure(GroupStatus status) {
-        return measureFrom(status.streams(), new ArrayList<>())
+        if (clocksCompared == null) {
+            clocksCompared = context.clock().compare();
+        }
+        return clocksCompared
+                .thenCompose(now -> measureFrom(status.streams(), new ArrayList<>()))
                 .thenApply(streams -> new GroupStatus(status.group(), streams));
     }
 
@@ -250,7 +255,7 @@ final class LagMeter {
     private Lag lagSince(long oldest, long changes) {
         return new Lag(
                 changes,
-                context.catalog().dates().ageMillis(oldest + 1, context.loop().wallMicros() / 1000),
+                context.catalog().dates().ageMillis(oldest + 1, context.clock().millis()),
                 "");
     }
 

@@ -18,6 +18,7 @@ public record NodeContext(
         Catalog catalog,
         Peers peers,
         Leaders leaders,
+        ClockJudge clock,
         TickClock beat,
         RoundMeter rounds,
         Counters counters) {
@@ -28,9 +29,9 @@ public record NodeContext(
         return host.loop();
     }
 
-    /** Returns this node's clock as new stamps show it, to be compared with those. */
+    /** Returns the time as new stamps show it, to be compared with those. */
     public long stampMillis() {
-        return loop().wallMicros() / 1000 + catalog.dates().leadMillis();
+        return clock.millis() + catalog.dates().leadMillis();
     }
 
     public int self() {

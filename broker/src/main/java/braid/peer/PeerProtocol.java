@@ -15,7 +15,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers}. Tags 340 to 349, and 363 to 365. */
+/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers} and clocks. Tags 79, 115, 340 to 349, 363 to 365, and 619. */
 public final class PeerProtocol implements Vocabulary.Protocol {
     @Tag(340)
     public record WhoLeads(int shard) implements Request<Guess> {}
@@ -61,6 +61,16 @@ public final class PeerProtocol implements Vocabulary.Protocol {
     /** Says that a client which also writes elsewhere is about to be told the receiver. */
     @Tag(365)
     public record ExpectProducer(long client) implements Request<EarlierWrites> {}
+
+    @Tag(79)
+    public record ReadClock() implements Request<ClockRead> {}
+
+    @Tag(115)
+    public record ClockRead(long wallMicros) implements Message {}
+
+    /** Asks for a node's clock as far as it is believed. One that has just started refuses. */
+    @Tag(619)
+    public record ReadBelievedClock() implements Request<ClockRead> {}
 
     /** Refuses a client, whose messages have limits that a detour would get round. */
     public static void requireNode(Link sender) {

@@ -1,7 +1,6 @@
 package braid.retention;
 
 import braid.history.History;
-import braid.history.StoredFile;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
@@ -64,6 +63,7 @@ public final class Retention {
         this.context = context;
         this.shards = shards;
         this.settingsCheck = new SettingsCheck(context, shards);
+        ReplicaAges.serve(context, shards);
         this.notes = new TrimNotes(context, shards);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
@@ -252,27 +252,13 @@ public final class Retention {
         long retention = settings.retentionMillis();
         return new Wish(
                 shard.id(),
-                olderThan(retention + retention / GRACES_PER_RETENTION, history),
+                ReplicaAges.olderThan(retention + retention / GRACES_PER_RETENTION, history),
                 excessThrough,
                 excessSoonThrough,
                 tooLarge,
                 history.latest().openStart(),
-                olderThan(retention, history),
+                ReplicaAges.olderThan(retention, history),
                 settings);
-    }
-
-    /** Returns the end of the last file that was ended so long ago, or 0. */
-    private static long olderThan(long millis, History history) {
-        long through = 0;
-        for (StoredFile file : history.endedFiles()) {
-            if (file.isEnded()) {
-                if (history.clock().millis() - file.endedAtMillis() < millis) {
-                    break;
-                }
-                through = file.end();
-            }
-        }
-        return through;
     }
 
     /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */

@@ -5,12 +5,13 @@ import braid.catalog.Schema;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.peer.ToShard;
+import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116 and 117. */
+/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117 and 620 to 629. */
 public final class RetentionProtocol implements Vocabulary.Protocol {
     /** The leader has proposed a trim while a majority's disks are full, so it may never be committed. */
     @Tag(112)
@@ -32,6 +33,10 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     /** No settings are in force before they are adopted, or while they are in doubt. */
     @Tag(114)
     public record InForce(Schema.@Nullable Adopted adopted) implements Message {}
+
+    /** Asks a replica which of its files are at least so old. The answer is the end of the last, or 0. */
+    @Tag(620)
+    public record FindOldFiles(int shard, long millis) implements Request<Stamped> {}
 
     /** Asks a node for the settings in the file that it runs with. */
     @Tag(116)

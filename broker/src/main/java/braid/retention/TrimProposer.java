@@ -38,6 +38,7 @@ final class TrimProposer {
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private long watchedStart = -1;
     private long watchedSinceMicros;
+    private boolean isFirstWatched;
     private boolean sealing;
     /** Ends when the last trim that was due has its notes, or has waited long enough for them. */
     private CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
@@ -113,6 +114,7 @@ final class TrimProposer {
     void watchOpenFile(Shard shard) {
         long openStart = shard.logs().history().latest().openStart();
         if (shard.logs().lastStamp() > openStart && watchedStart != openStart) {
+            isFirstWatched = watchedStart < 0;
             watchedStart = openStart;
             watchedSinceMicros = context.loop().nowMicros();
         }
@@ -215,13 +217,13 @@ final class TrimProposer {
         return votes.length == 1 && context.catalog().nodes() > 1 ? 0 : votes[(votes.length - 1) / 2];
     }
 
-    /** Ending a file early loses nothing, so either sign will do. Only the stamp outlasts a restart. */
+    /** Needless files take the room of changes, so the time of day judges only the one that may be from before a restart. */
     private boolean isOpenFileOld(Shard shard, Manifest manifest) {
         long spanMillis = context.catalog().retentionMillis() / Retention.FILES_PER_RETENTION;
         long stamp = manifest.openWindows() > 0
                 ? manifest.openFirstStamp()
                 : shard.logs().lastStamp();
-        return context.stampMillis() - Stamps.toMillis(stamp) > spanMillis
+        return (isFirstWatched && context.stampMillis() - Stamps.toMillis(stamp) > spanMillis)
                 || (watchedStart == manifest.openStart()
                         && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
     }

@@ -44,13 +44,13 @@ public final class DateCheck {
     /** Returns whether this node leads the shard and its stamps are ahead, and if so sees that the catalog is asked. */
     boolean check(Shard shard) {
         long stamp = shard.replica().lastStamp();
+        long lead = context.catalog().dates().leadMillis();
         if (shard.id() == Catalog.SHARD
                 || !shard.replica().isLeader()
-                || Stamps.toMillis(stamp) - context.stampMillis() < LEAST_LEAD_MILLIS) {
+                || Stamps.toMillis(stamp) - lead - context.loop().wallMicros() / 1000 < LEAST_LEAD_MILLIS) {
             return false;
         }
         long now = context.loop().nowMicros();
-        long lead = context.catalog().dates().leadMillis();
         if (now - askedAt >= ASK_AGAIN_MICROS || lead != leadWhenAsked) {
             boolean isNews = now - askedAt >= FORGET_MICROS || lead != leadWhenAsked;
             waitUntil = isNews ? now + PATIENCE_MICROS : waitUntil;

@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -15,7 +14,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other's shards. Tags 60 to 79 and 115. */
+/** What nodes ask of each other's shards. Tags 60 to 78. */
 public final class ShardProtocol implements Vocabulary.Protocol {
     /** No cuts. It is one array, so that equal counts are equal records. */
     private static final long[] WHOLE = {};
@@ -170,12 +169,6 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
     @Tag(74)
     public record FixStart(int shard) implements ToShard<Stamped> {}
-
-    @Tag(79)
-    public record ReadClock() implements Request<ClockRead> {}
-
-    @Tag(115)
-    public record ClockRead(long wallMicros) implements Message {}
 
     /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
     @Tag(75)

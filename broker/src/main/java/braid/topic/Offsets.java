@@ -206,7 +206,7 @@ final class Offsets {
     }
 
     private long firstStampAt(long millis) {
-        return context.catalog().dates().firstStampAt(millis, context.loop().wallMicros() / 1000);
+        return context.catalog().dates().firstStampAt(millis, context.clock().millis());
     }
 
     private CompletableFuture<Point> from(long firstStamp, Point first, Point last) {
@@ -246,9 +246,8 @@ final class Offsets {
      */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
         Dates dates = context.catalog().dates();
-        long due = dates.isToCome(millis, context.loop().wallMicros() / 1000)
-                ? dates.presentStampAt(millis)
-                : firstStampAt(millis);
+        long due =
+                dates.isToCome(millis, context.clock().millis()) ? dates.presentStampAt(millis) : firstStampAt(millis);
         long firstStamp = first.stamp() >= dates.lastBoundary() ? due : firstStampAt(millis);
         return from(due, first, last)
                 .thenCompose(kept -> each((shard, set) -> leaders.call(

@@ -9,7 +9,6 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
-import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -37,26 +36,33 @@ final class LoadMeter {
     /** A grain is measured again in halves while it has more than this share of a stream's load. */
     private static final int FINEST_SHARE = 8;
 
+    private final NodeContext context;
     private final Leaders leaders;
     private final Worker calculator;
     private final Feed feed;
     private final Slots slots;
     private final Map<Integer, PartitionSet> partitionsByShard;
-    private final long since;
+    private final long windowMillis;
+    private long since;
 
     LoadMeter(NodeContext context, Feed feed, int windowSeconds) {
+        this.context = context;
         this.leaders = context.leaders();
         this.calculator = context.host().calculator();
         this.feed = feed;
         this.slots = new Slots(feed);
         this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
-        this.since = Stamps.ofMillis(context.stampMillis() - windowSeconds * 1000L);
+        this.windowMillis = windowSeconds * 1000L;
     }
 
     /** Returns grains that cover all slots in order, weighed by their changes. */
     CompletableFuture<List<SlotGroup>> measure() {
-        return calculator
-                .submit(() -> Layouts.grainsToMeasure(feed))
+        return context.clock()
+                .compare()
+                .thenCompose(now -> {
+                    since = context.catalog().dates().presentStampAt(now - windowMillis);
+                    return calculator.submit(() -> Layouts.grainsToMeasure(feed));
+                })
                 .thenCompose(this::weigh)
                 .thenCompose(coarse -> {
                     long total = coarse.stream().mapToLong(SlotGroup::weight).sum();

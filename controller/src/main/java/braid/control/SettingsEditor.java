@@ -20,6 +20,7 @@ import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.Arguments;
+import braid.retention.ReplicaAges;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
 import java.util.Objects;
@@ -62,7 +63,9 @@ final class SettingsEditor {
     }
 
     private CompletableFuture<SettingsChange> preview(PreviewSettings asked) {
-        return catalog.refresh().thenCompose(fresh -> surveyor.surveyAll()).thenCompose(census -> {
+        CompletableFuture<Long> current =
+                catalog.refresh().thenCompose(fresh -> context.clock().compare());
+        return current.thenCompose(now -> surveyor.surveyAll()).thenCompose(census -> {
             ClusterSettings basis =
                     requireNonNullElse(catalog.settings(), SettingsAdopter.mostOfTheFiles(catalog, context.config()));
             ClusterSettings after = checked(new ClusterSettings(
@@ -93,19 +96,27 @@ final class SettingsEditor {
         });
     }
 
-    /** A shard that is down goes uncounted, since it must not keep an operator from freeing the disks of the others. */
+    /**
+     * Counts the files that a trim would drop, and the changes that are dated as old and will follow with their files. A shard that
+     * is down goes uncounted, since it must not keep an operator from freeing the disks of the others.
+     */
     private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
+        long now = context.clock().millis();
+        long datedOld = context.catalog().dates().firstStampAt(Math.max(0, now - millis), now);
+        return ReplicaAges.olderThan(millis, context, shard)
+                .thenCompose(dropped -> countKeptThrough(Math.max(dropped, datedOld), shard))
+                .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
+    }
+
+    private CompletableFuture<Long> countKeptThrough(long stamp, int shard) {
         Leaders leaders = context.leaders();
-        long now = context.loop().wallMicros() / 1000;
-        long stamp = context.catalog().dates().firstStampAt(Math.max(0, now - millis), now);
         return leaders.call(new Earliest(shard, PartitionSet.ALL))
                 .thenCompose(trimmed -> trimmed.stamp() >= stamp
                         ? completedFuture(0L)
                         : leaders.call(new Count(shard, PartitionSet.ALL, stamp))
                                 .thenCombine(
                                         leaders.call(new Count(shard, PartitionSet.ALL, trimmed.stamp())),
-                                        (old, gone) -> old.changes() - gone.changes()))
-                .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
+                                        (old, gone) -> old.changes() - gone.changes()));
     }
 
     private void change(Draft draft, ChangeSettings change) {

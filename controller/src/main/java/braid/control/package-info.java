@@ -4,7 +4,7 @@
  * {@code Definitions} keeps tables and feeds, the {@code LayoutChanger} makes layouts and the {@code Pruner} drops
  * them. {@code Health} gives the status.
  *
- * <p>May use: protocol, catalog, config, metadata, peer, placement, raft, recovery, replication, reshape, shard.
+ * <p>May use: protocol, catalog, config, metadata, peer, placement, raft, recovery, replication, reshape, retention, shard.
  */
 @NullMarked
 package braid.control;

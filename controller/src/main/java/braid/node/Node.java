@@ -17,6 +17,7 @@ import braid.merge.Locator;
 import braid.merge.Mergers;
 import braid.monitor.Monitor;
 import braid.partition.Storage;
+import braid.peer.ClockJudge;
 import braid.peer.Counters;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.IsolationCheck;
@@ -83,11 +84,13 @@ public final class Node {
                 catalog,
                 peers,
                 new Leaders(loop, catalog, peers),
+                new ClockJudge(loop, catalog, peers),
                 beat,
                 rounds,
                 new Counters(host.loop()));
 
         context.leaders().serve(dispatcher);
+        context.clock().serve(dispatcher);
         reach = new IsolationCheck(context, ReadClosedStamp::new);
         router = new Router(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile(), catalog::dates);

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,8 @@ final class ArchitectureTest {
     /** What "protocol" stands for: the packages of that module, which depend on each other in this order. */
     private static final List<String> PROTOCOL = List.of("wire", "host", "model", "link", "protocol");
 
+    private static final Pattern WALL_CLOCK =
+            Pattern.compile("\\.(wallMicros|currentTimeMillis)\\(|^java\\.time\\.\\w+\\.(now|system\\w*)\\(");
     private static final Pattern MODULE = Pattern.compile("<module>(.+)</module>");
     private static final Pattern MAY_USE = Pattern.compile("<p>May use: ([a-z.,\\s*]+)\\.\\s+\\*/");
     private static final Pattern IMPORT = Pattern.compile("(?m)^import (?:static )?braid\\.([a-z.]+)\\.[A-Z]");
@@ -94,6 +97,34 @@ final class ArchitectureTest {
                 .orShould()
                 .callMethod(Instant.class, "now")
                 .check(BRAID);
+    }
+
+    @Test
+    void aNodeTakesTheTimeOnlyFromTheJudgeOfItsClock() {
+        List<String> compareClocks = List.of("ClockJudge", "DateCheck", "DateShifter", "Probe");
+        List<String> timeTheirWork = List.of("Loop", "TickClock", "RoundMeter", "PageEnd");
+        List<String> onlyShowIt = List.of("PageDispatcher", "Subscriber", "Catalog", "Restores");
+        List<String> seedACounter = List.of("RunningClock", "Replicas", "ProducerHandover");
+        List<String> others = List.of("Subscriptions", "ProducerSequences", "Start", "Starts", "Group");
+        Set<String> packages = Stream.of("node", "http", "kafka")
+                .flatMap(ArchitectureTest::withAllBelow)
+                .filter(name -> !name.equals("host.real"))
+                .map(name -> "braid." + name)
+                .collect(Collectors.toSet());
+
+        Stream<String> readers = BRAID.stream()
+                .filter(type -> packages.contains(type.getPackageName()))
+                .filter(type -> type.getAccessesFromSelf().stream()
+                        .anyMatch(access -> WALL_CLOCK
+                                .matcher(access.getTarget().getFullName())
+                                .find()))
+                .map(type -> type.getName().replaceAll(".*\\.|\\$.*", ""));
+
+        assertThat(readers)
+                .contains("ClockJudge")
+                .isSubsetOf(Stream.of(compareClocks, timeTheirWork, onlyShowIt, seedACounter, others)
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     private static Set<String> mayUse(String name) {
