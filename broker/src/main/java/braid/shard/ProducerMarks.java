@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.model.Stamps;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import braid.shard.Registers.Put;
@@ -22,6 +24,9 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
     /** As many as a producer may have in flight on one connection. */
     private static final int KEPT_OFFSETS = 5;
 
+    /** For so long after a producer has changed connections, it may retry what was in flight on the last two. */
+    private static final long RETRY_STAMPS = Stamps.ofMillis(900_000);
+
     /**
      * Where a producer's batch begins.
      *
@@ -29,33 +34,68 @@ public record ProducerMarks(List<Put> puts, List<BatchStart> starts) {
      * @param number the producer's own, for the batch's first change
      * @param change the place of that change among all of the block, in the order in which they were sent
      * @param base what is added to a position in the partition to give a Kafka offset
+     * @param generation the producer's epoch plus one, or 0 from an earlier release
      */
-    public record BatchStart(String key, int number, int change, long base) {}
+    public record BatchStart(String key, int number, int change, long base, int generation, int connection) {}
 
     /** The Kafka offset of the batch that begins with a producer's number. */
-    public record BatchOffset(int number, long offset) {}
+    public record BatchOffset(int number, long offset, int generation) {}
 
-    private record Stored(List<BatchOffset> offsets) {}
+    /**
+     * What a register holds.
+     *
+     * @param offsets all of the last entry that added any, and at least the last five
+     * @param earlier the last of each connection that the producer has left
+     */
+    private record Stored(List<BatchOffset> offsets, int connection, long movedAt, List<BatchOffset> earlier) {
+        static final Stored NONE = new Stored(List.of(), 0, Stamps.NONE, List.of());
 
-    /** Returns the offsets in a register, oldest first: all of the last entry that added any, and at least the last five. */
+        Stored with(List<BatchStart> starts, long stamp, long[] sequences) {
+            List<BatchOffset> all = new ArrayList<>(offsets);
+            List<BatchOffset> left = new ArrayList<>(stamp - movedAt < RETRY_STAMPS ? earlier : List.of());
+            int via = connection;
+            long moved = movedAt;
+            for (BatchStart start : starts) {
+                if (start.connection != via && !all.isEmpty()) {
+                    left.addAll(lastOf(all, KEPT_OFFSETS));
+                    moved = stamp;
+                }
+                via = start.connection;
+                all.add(new BatchOffset(start.number, start.base + sequences[start.change] - 1, start.generation));
+            }
+            return new Stored(
+                    lastOf(all, Math.max(KEPT_OFFSETS, starts.size())),
+                    via,
+                    moved,
+                    lastOf(left.stream().distinct().toList(), 2 * KEPT_OFFSETS));
+        }
+
+        private static List<BatchOffset> lastOf(List<BatchOffset> all, int most) {
+            return all.subList(Math.max(0, all.size() - most), all.size());
+        }
+    }
+
+    /** Returns the offsets in a register. They end with all those of the last entry that added any. */
     public static List<BatchOffset> offsetsIn(Registers registers, String key) {
+        Stored stored = storedIn(registers, key);
+        return Stream.concat(stored.earlier.stream(), stored.offsets.stream()).toList();
+    }
+
+    private static Stored storedIn(Registers registers, String key) {
         Register register = registers.get(key);
-        return register == null ? List.of() : Records.decode(Stored.class, requireNonNull(register.value())).offsets;
+        return register == null ? Stored.NONE : Records.decode(Stored.class, requireNonNull(register.value()));
     }
 
     /** Takes the sequence number that each change of the block has got. */
     void apply(Registers registers, long stamp, long[] sequences) {
-        Map<String, List<BatchOffset>> added = new LinkedHashMap<>();
+        Map<String, List<BatchStart>> added = new LinkedHashMap<>();
         for (BatchStart start : starts) {
-            added.computeIfAbsent(start.key, key -> new ArrayList<>())
-                    .add(new BatchOffset(start.number, start.base + sequences[start.change] - 1));
+            added.computeIfAbsent(start.key, key -> new ArrayList<>()).add(start);
         }
         List<Put> all = new ArrayList<>(puts);
-        added.forEach((key, offsets) -> {
-            List<BatchOffset> earlier = offsetsIn(registers, key);
-            int kept = Math.max(0, Math.min(earlier.size(), KEPT_OFFSETS - offsets.size()));
-            offsets.addAll(0, earlier.subList(earlier.size() - kept, earlier.size()));
-            all.add(new Put(key, Put.ANY, Records.encode(Stored.class, new Stored(offsets))));
+        added.forEach((key, own) -> {
+            Stored stored = storedIn(registers, key).with(own, stamp, sequences);
+            all.add(new Put(key, Put.ANY, Records.encode(Stored.class, stored)));
         });
         registers.apply(stamp, all);
     }

@@ -53,17 +53,28 @@ final class PinnedRound {
 
     /** Takes a batch if it is its producer's next. Ask for its outcome once the round is committed, and before the next is. */
     Supplier<Outcome> admit(ProducerBatch batch) {
+        String key = OFFSETS + producers.keyOf(batch);
         try {
             long base = OffsetBases.of(catalog, checkedTableOf(batch), List.of(shard.id()))
                     .last();
-            String key = OFFSETS + producers.keyOf(batch);
             if (producers.accept(batch, uptime)) {
                 add(batch, key, base);
             }
-            return outcomeOfSaved(key, batch.sequence());
+            return outcomeOfSaved(key, batch);
         } catch (BraidException refusal) {
-            return () -> new Outcome(Failure.of(refusal));
+            long offset = refusal.code() == ErrorCode.ALREADY_EXISTS ? storedOffsetOf(key, batch, false) : Outcome.NO_OFFSET;
+            return () -> new Outcome(offset == Outcome.NO_OFFSET ? Failure.of(refusal) : null, offset);
         }
+    }
+
+    /** Returns the offset of an earlier round's batch, if that is still known. */
+    private long storedOffsetOf(String key, ProducerBatch batch, boolean isRecent) {
+        return ProducerMarks.offsetsIn(shard.registers(), key).stream()
+                .filter(earlier -> earlier.number() == batch.sequence())
+.filter(earlier -> isRecent || earlier.generation() == batch.epoch() + 1)
+                .mapToLong(BatchOffset::offset)
+                .max()
+                .orElse(Outcome.NO_OFFSET);
     }
 
     Bytes changes() {
@@ -102,7 +113,7 @@ final class PinnedRound {
     }
 
     private void add(ProducerBatch batch, String key, long base) {
-        starts.add(new BatchStart(key, batch.sequence(), count, base));
+        starts.add(new BatchStart(key, batch.sequence(), count, base, batch.epoch() + 1, batch.connection().shortId()));
         added.computeIfAbsent(key, absent -> new ArrayList<>()).add(batch.sequence());
         count += batch.count();
         long partition = PartitionIds.of(batch.table(), batch.stream());
@@ -115,9 +126,9 @@ final class PinnedRound {
     }
 
     /** The offset of an earlier round's batch is read at once, since this round's may displace it. */
-    private Supplier<Outcome> outcomeOfSaved(String key, int number) {
+    private Supplier<Outcome> outcomeOfSaved(String key, ProducerBatch batch) {
         List<Integer> numbers = added.getOrDefault(key, List.of());
-        int place = numbers.lastIndexOf(number);
+        int place = numbers.lastIndexOf(batch.sequence());
         if (place >= 0) {
             return () -> {
                 List<BatchOffset> offsets = ProducerMarks.offsetsIn(shard.registers(), key);
@@ -126,11 +137,7 @@ final class PinnedRound {
                         offsets.get(offsets.size() - numbers.size() + place).offset());
             };
         }
-        long offset = ProducerMarks.offsetsIn(shard.registers(), key).stream()
-                .filter(earlier -> earlier.number() == number)
-                .mapToLong(BatchOffset::offset)
-                .max()
-                .orElse(Outcome.NO_OFFSET);
+        long offset = storedOffsetOf(key, batch, true);
         return () -> new Outcome(null, offset);
     }
 }

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.protocol.ProducerConnection.Answered;
+import braid.protocol.ProducerConnection.Client;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -29,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * numbers. It also does that by itself, after a timeout or an error in any partition. So a new epoch is fenced in turn
  * if it begins with records that may be saved, which its {@link RecordFingerprints} tell.
  *
- * <p>kafkajs never takes a new epoch. Once it has reported a refusal, it gives that batch's number to other records, and those
- * are judged like the beginning of a new epoch.
+ * <p>Within an epoch, a batch that begins below the expected number is a repeat or is refused. kafkajs never takes a new epoch,
+ * and gives a failed batch's number to other records. Those are taken only from a producer that has shown this habit, by
+ * using a number again after its final answer. In a fenced epoch they are judged like the beginning of a new one.
  *
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
@@ -60,6 +63,7 @@ final class ProducerSequences {
      *     refused, counting this epoch's
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
      * @param reuses for how many more batches the producer may take a number back without being refused for it
+     * @param skipped how many numbers from {@code next} on a refused batch has used up, so that the producer may pass them
      */
     private record Mark(
             long producer,
@@ -73,7 +77,8 @@ final class ProducerSequences {
             @Nullable RecordFingerprints stored,
             int reuses,
             @Nullable Doubt storedDoubt,
-            @Nullable ReusedSequences storedUnanswered) {
+            @Nullable ReusedSequences storedUnanswered,
+ int skipped) {
         Mark(
                 long producer,
                 int epoch,
@@ -95,10 +100,10 @@ final class ProducerSequences {
                     traces,
                     0,
                     doubt.batches() > 0 ? doubt : null,
-                    null);
+null, 0);
         }
 
-        Mark withReuses(int count, ReusedSequences unanswered) {
+        Mark withReuses(int count, ReusedSequences unanswered, int nowSkipped) {
             return new Mark(
                     producer,
                     epoch,
@@ -111,7 +116,7 @@ final class ProducerSequences {
                     stored,
                     count,
                     storedDoubt,
-                    unanswered.isEmpty() ? null : unanswered);
+                    unanswered.isEmpty() ? null : unanswered, nowSkipped);
         }
 
         ReusedSequences unanswered(long now) {
@@ -184,21 +189,31 @@ final class ProducerSequences {
         ReusedSequences unanswered = batch.epoch() == mark.epoch ? mark.unanswered(now) : ReusedSequences.NONE;
         if (reusesNumber) {
             gaps.close(key);
-            if (isRepeat(batch, print, mark)) {
+            if (isRepeat(print, mark)) {
                 return false;
             }
+            if (batch.connection().client() != Client.OTHER) {
+                // While one node owes a producer this answer, any number of later batches can pass through another.
+                boolean wasPassed = !isBefore((int) (mark.recent[0] >>> 32), endOf(batch));
+                throw wasPassed ? savedLongAgo(batch) : numberUsed(batch);
+            }
         }
-        boolean mayHideARetry = reusesNumber && !batch.followsFailure();
+        Answered answered = batch.connection().answered();
+        boolean mayHideARetry = reusesNumber && !answered.hasFailedBeside(batch.epoch(), batch.sequence());
+        boolean isInTurn = sameEpoch
+                ? batch.sequence() == mark.next || batch.sequence() == plus(mark.next, mark.skipped)
+                : batch.epoch() > mark.epoch && batch.sequence() == 0;
         if (mayHideARetry) {
             unanswered = unanswered.with(mark.recent, now);
             if (unanswered.overflows()) {
                 throw fence(key, batch, mark.fences, mark.doubt(), now);
             }
-            put(key, mark.withReuses(RECENT_BATCHES, unanswered));
-            requireToldOfReuse(batch, mark);
-        } else if (!reusesNumber
-                && !keepsFencedEpoch
-                && (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0))) {
+            int beyond = isBefore(mark.next, endOf(batch)) ? plus(endOf(batch), -mark.next) : 0;
+            put(key, mark.withReuses(mark.reuses, unanswered, Math.max(mark.skipped, beyond)));
+            if (mark.reuses == 0 && !answered.hasRefused(batch.epoch(), batch.sequence())) {
+                throw numberUsed(batch);
+            }
+        } else if (!reusesNumber && !keepsFencedEpoch && !isInTurn) {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
@@ -211,13 +226,13 @@ final class ProducerSequences {
                     "The same records are saved under another sequence number, and the producer has reused numbers"
                             + " since. If this is not a retry, send them with a new producer.");
         }
-        if (!sameEpoch && mark.traces().recognise(batch)) {
-            throw fence(key, batch, mark.fences, mark.doubt(), now);
+        if (batch.epoch() > mark.epoch) {
+            RecordFingerprints open = mark.traces().withoutReported(batch);
+            open = mark.fences > 0 ? open : open.withoutAcknowledged(batch, mark.epoch, mark.next);
+            put(key, new Mark(batch.producer(), batch.epoch(), 0, NONE, now, mark.fences, open, mark.doubt()));
         }
-        if (!sameEpoch && mark.traces().mayHaveDropped(batch, now)) {
-            RecordFingerprints rest = mark.traces()
-                    .afterRefusing(batch, RECENT_BATCHES * context.catalog().nodes());
-            throw fence(key, batch, rest, Math.max(mark.fences, 1), mark.doubt(), now);
+        if (!sameEpoch) {
+            requireUntraced(key, batch, mark, now);
         }
         if (mark.fences > 1) {
             throw fenceBlindly(key, batch, mark.fences - 1, mark.doubt(), now);
@@ -229,12 +244,12 @@ final class ProducerSequences {
         // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
         RecordFingerprints traces = (sameEpoch ? mark.traces() : RecordFingerprints.NONE).with(batch, now);
         long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
-        int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
+        int skipped = sameEpoch && batch.sequence() == mark.next ? Math.max(0, mark.skipped - batch.count()) : 0;
         int reuses = mayHideARetry ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
         put(
                 key,
-                new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE)
-                        .withReuses(reuses, unanswered));
+                new Mark(batch.producer(), batch.epoch(), endOf(batch), recent, now, 0, traces, Doubt.NONE)
+                        .withReuses(reuses, unanswered, skipped));
         return true;
     }
 
@@ -305,14 +320,35 @@ final class ProducerSequences {
         return mark;
     }
 
-    /** Refuses a batch of a fenced epoch, unless it has the number of one that was refused, and other records. */
+    /** Fences an epoch that begins with records that may be saved. */
+    private void requireUntraced(String key, ProducerBatch batch, Mark mark, long now) {
+        RecordFingerprints traces = tracesOf(key);
+        RecordFingerprints rest = traces.afterRecognising(batch);
+        if (rest == null && traces.mayHaveDropped(batch, now)) {
+            rest = traces.afterRefusing(batch, RECENT_BATCHES * context.catalog().nodes());
+        }
+        if (rest != null) {
+            throw fence(key, batch, rest, Math.max(mark.fences, 1), mark.doubt(), now);
+        }
+    }
+
+    private static int plus(int sequence, int count) {
+        return (sequence + count) & Integer.MAX_VALUE;
+    }
+
+    private static int endOf(ProducerBatch batch) {
+        return plus(batch.sequence(), batch.count());
+    }
+
+    /** Refuses a batch of a fenced epoch, unless it has other records under a number whose refusal the producer has had. */
     private void requireInPlaceOfRefused(String key, ProducerBatch batch, long print, Mark mark, long now) {
         if (batch.epoch() < mark.epoch
                 || mark.unanswered(now).overflows()
                 || Arrays.stream(mark.recent).anyMatch(refused -> refused == print)) {
             throw fenced();
         }
-        if (Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
+        if (!batch.connection().answered().hasRefused(batch.epoch(), batch.sequence())
+ || Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
             throw fence(key, batch, mark.fences, mark.doubt(), now);
         }
     }
@@ -328,35 +364,24 @@ final class ProducerSequences {
                         && forgotten.mayHaveIncluded(key, RecordFingerprints.firstTimestampOf(batch)));
     }
 
-    /** Returns whether a batch from before the producer's next is one of its last few, or throws if it is older. */
-    private static boolean isRepeat(ProducerBatch batch, long print, Mark mark) {
+    private static boolean isRepeat(long print, Mark mark) {
         int ignoredBits = mark.hasOtherEncoding() ? Integer.SIZE : 0;
-        if (Arrays.stream(mark.recent).anyMatch(earlier -> (earlier ^ print) >>> ignoredBits == 0)) {
-            return true;
-        }
-        if (isBefore(batch.sequence(), (int) (mark.recent[0] >>> 32))) {
-            // While one node owes a producer this answer, any number of later batches can pass through another.
-            throw new BraidException(
-                    ErrorCode.ALREADY_EXISTS,
-                    "Sequence number %d was saved before the producer's last %d batches."
-                            .formatted(batch.sequence(), mark.recent.length));
-        }
-        return false;
+        return Arrays.stream(mark.recent).anyMatch(earlier -> (earlier ^ print) >>> ignoredBits == 0);
     }
 
-    /**
-     * When a request fails, kafkajs takes back the numbers of all its partitions, saved or not, and gives them to other
-     * records. The first such batch is refused, since it may be a retry that was partitioned anew. That refusal fails
-     * another request, so the next few are taken, or the producer would never get in step again.
-     */
-    private static void requireToldOfReuse(ProducerBatch batch, Mark mark) {
-        if (mark.reuses == 0) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    ("The producer has used sequence number %d before, for other records. If it has sent records to"
-                                    + " another partition on a retry, they may be saved twice.")
-                            .formatted(batch.sequence()));
-        }
+    /** This compares no records, so it is only for clients that are known to give a number to one record. */
+    private static BraidException savedLongAgo(ProducerBatch batch) {
+        return new BraidException(
+                ErrorCode.ALREADY_EXISTS,
+                "Sequence number %d was saved before the producer's last batches.".formatted(batch.sequence()));
+    }
+
+    private static BraidException numberUsed(ProducerBatch batch) {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("The producer has used sequence number %d before, in another batch. If this is a retry, some of its"
+                                + " records may be saved already.")
+                        .formatted(batch.sequence()));
     }
 
     private static long[] before(ProducerBatch batch, long[] prints) {
@@ -379,7 +404,7 @@ final class ProducerSequences {
     /** A producer may have had five batches under way at each node. So many are refused whatever any clock says, or five if it is known not to. */
     private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
         int others = batchesAtOtherNodes();
-        if (batch.spansNodes()) {
+        if (batch.connection().spansNodes()) {
             return fenceBlindly(key, batch, RECENT_BATCHES + others, Doubt.NONE, now);
         }
         return fenceBlindly(
@@ -392,7 +417,7 @@ final class ProducerSequences {
 
     /** Its own timestamps tell a batch beyond the fifth from a new one. */
     private BraidException fenceForgotten(String key, ProducerBatch batch, long now) {
-        Doubt doubt = batch.spansNodes() ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true) : Doubt.NONE;
+        Doubt doubt = batch.connection().spansNodes() ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true) : Doubt.NONE;
         return fenceBlindly(key, batch, RECENT_BATCHES, doubt, now);
     }
 
@@ -402,7 +427,7 @@ final class ProducerSequences {
 
     /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */
     private BraidException fenceBlindly(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
-        return fence(key, batch, tracesOf(key).with(batch, now), fences, doubt, now);
+        return fence(key, batch, tracesOf(key).withRefused(batch, now), fences, doubt, now);
     }
 
     private BraidException fence(
@@ -419,7 +444,7 @@ final class ProducerSequences {
         put(
                 key,
                 new Mark(batch.producer(), epoch, 0, refused, now, fences, traces, doubt)
-                        .withReuses(0, unanswered.with(refused, now)));
+                        .withReuses(0, unanswered.with(refused, now), 0));
         return fenced();
     }
 

@@ -5,63 +5,191 @@ import static braid.topic.ProducerSequences.RETRY_MICROS;
 
 import braid.model.ChangeFormat;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection.Answered;
+import braid.protocol.ProducerConnection.Client;
 import braid.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What recognises a producer's saved records when they come again with new numbers. Only batches whose answer it has not
- * had can: the last five of each connection. It may drop a batch's first records and add later ones, but the rest still
- * has that batch's last record. So a batch's <em>trace</em> is a checksum of that record, timestamp included.
+ * had can: the last five of each connection. It keeps its records in order, but may cut them into other batches. One that
+ * begins in a saved batch then either has that batch's last record, or lies wholly within it. So a batch's <em>trace</em>
+ * is a checksum of its last record, timestamp included, and its {@link Span}.
  *
- * @param own the traces of the last batches that came by {@code connection}
+ * <p>A trace ends once the producer is known to have a final answer for its records. If they come after that, its program
+ * has sent them again.
+ *
+ * @param own the checksums of the last batches that came by {@code connection}
  * @param earlier those of earlier connections, oldest first
  * @param movedAt when a batch last came by another connection than the one before
  * @param latest a positive timestamp that no record exceeds
  * @param untraced if traces have been dropped for lack of room, a timestamp that none of their records exceeds
  * @param dropped how many of those batches may yet come again
- * @param refused the trace of the last batch that was taken for one of those, in case its refusal is lost
+ * @param refused the checksum of the last batch that was taken for one of those, in case its refusal is lost
+ * @param spans for {@code earlier} and then {@code own}. Those that an earlier release traced have none.
  */
 record RecordFingerprints(
-        int connection, int[] own, int[] earlier, long movedAt, long latest, long untraced, int dropped, int refused) {
+        int connection,
+        int[] own,
+        int[] earlier,
+        long movedAt,
+        long latest,
+        long untraced,
+        int dropped,
+        int refused,
+        List<Span> spans,
+        @Nullable Refusal lastRefusal) {
     private static final long NEVER = 0;
     private static final int MAX_EARLIER = 2 * RECENT_BATCHES;
+    private static final int NO_TRACE = -1;
     private static final int[] EMPTY = {};
 
-    static final RecordFingerprints NONE = new RecordFingerprints(0, EMPTY, EMPTY, 0, NEVER, NEVER, 0, 0);
+    static final RecordFingerprints NONE = ofWholeBatches(new long[0]);
+
+    /** How many records a batch has, and the range of their timestamps. That is empty if its client never cuts a batch. */
+    record Span(int records, long earliest, long millis) {
+        static Span whole(int records) {
+            return new Span(records, 0, -1);
+        }
+
+        static Span of(ProducerBatch batch) {
+            ChangeFormat record = new ChangeFormat();
+            long earliest = Long.MAX_VALUE;
+            long latest = Long.MIN_VALUE;
+            for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+                record.read(in);
+                earliest = Math.min(earliest, timestampOf(record));
+                latest = Math.max(latest, timestampOf(record));
+            }
+            return new Span(batch.count(), earliest, latest - earliest);
+        }
+
+        long latest() {
+            return earliest + millis;
+        }
+
+        boolean mayEnclose(Span piece) {
+            return piece.records < records && piece.earliest >= earliest && piece.latest() <= latest();
+        }
+    }
+
+    /**
+     * A refusal that may not have reached the producer.
+     *
+     * @param trace the place of the trace that caused it
+     * @param piece the batch's count of records if it lay within that trace, or else 0
+     * @param first the checksum of the batch's first record
+     */
+    record Refusal(int epoch, int sequence, int trace, int piece, int first) {
+        Refusal(ProducerBatch batch, int trace, int piece) {
+            this(batch.epoch(), batch.sequence(), trace, piece, firstOf(batch).encoded().checksum());
+        }
+    }
 
     /** Earlier releases stored checksums of whole batches. */
     static RecordFingerprints ofWholeBatches(long[] checksums) {
-        return new RecordFingerprints(
-                0, Arrays.stream(checksums).mapToInt(each -> (int) each).toArray(), EMPTY, 0, NEVER, NEVER, 0, 0);
+        int[] own = Arrays.stream(checksums).mapToInt(each -> (int) each).toArray();
+        return new RecordFingerprints(0, own, EMPTY, 0, NEVER, NEVER, 0, 0, List.of(), null);
     }
 
     RecordFingerprints with(ProducerBatch batch, long now) {
-        ChangeFormat record = new ChangeFormat();
-        long newLatest = Math.max(latest, NEVER + 1);
-        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
-            record.read(in);
-            newLatest = Math.max(newLatest, timestampOf(record));
-        }
-        int[] trace = {record.encoded().checksum()};
-        int via = Long.hashCode(batch.connection());
+        int via = batch.connection().shortId();
+        int[] left = via == connection ? EMPTY : own;
         int[] kept = isRecent(now) ? earlier : EMPTY;
-        long doubted = isRecent(now) ? untraced : NEVER;
-        int lacking = isRecent(now) ? dropped : 0;
-        if (via == connection) {
-            return new RecordFingerprints(
-                    via, lastOf(own, trace, RECENT_BATCHES), kept, movedAt, newLatest, doubted, lacking, refused);
-        }
-        int excess = Math.max(0, kept.length + own.length - MAX_EARLIER);
+        int excess = Math.max(0, kept.length + left.length - MAX_EARLIER);
+        int[] newOwn = lastOf(via == connection ? own : EMPTY, new int[] {lastChecksumOf(batch)}, RECENT_BATCHES);
+        int[] newEarlier = lastOf(kept, left, MAX_EARLIER);
+
+        Span span = Span.of(batch);
+        List<Span> all = allSpans();
+        all.add(batch.connection().client() == Client.JAVA ? Span.whole(batch.count()) : span);
+        int endOfEarlier = earlier.length + left.length;
+        List<Span> newSpans = new ArrayList<>(all.subList(endOfEarlier - newEarlier.length, endOfEarlier));
+        newSpans.addAll(all.subList(all.size() - newOwn.length, all.size()));
         return new RecordFingerprints(
                 via,
-                trace,
-                lastOf(kept, own, MAX_EARLIER),
-                now,
-                newLatest,
-                excess > 0 ? latest : doubted,
-                lacking + excess,
-                refused);
+                newOwn,
+                newEarlier,
+                via == connection ? movedAt : now,
+                Math.max(Math.max(latest, NEVER + 1), span.latest()),
+                excess > 0 ? latest : isRecent(now) ? untraced : NEVER,
+                (isRecent(now) ? dropped : 0) + excess,
+                refused,
+                newSpans,
+                null);
+    }
+
+    /** Traces a batch that is refused because it may be saved without a trace. */
+    RecordFingerprints withRefused(ProducerBatch batch, long now) {
+        RecordFingerprints traced = with(batch, now);
+        return traced.after(new Refusal(batch, traced.spans.size() - 1, 0), traced.dropped, refused);
+    }
+
+    /** Ends the traces of the last batches, up to number {@code next}, that a new epoch's connection has acknowledged. */
+    RecordFingerprints withoutAcknowledged(ProducerBatch batch, int epoch, int next) {
+        Answered answered = batch.connection().answered();
+        if (batch.connection().shortId() != connection || answered.epoch() != epoch || answered.savedTo() != next) {
+            return this;
+        }
+        RecordFingerprints rest = this;
+        List<Span> all = allSpans();
+        int acknowledged = (next - answered.savedFrom()) & Integer.MAX_VALUE;
+        for (int trace = all.size() - 1; trace >= earlier.length; trace--) {
+            acknowledged -= all.get(trace).records;
+            if (acknowledged < 0 || all.get(trace).records == 0) {
+                break;
+            }
+            rest = rest.without(trace);
+        }
+        return rest;
+    }
+
+    /** Ends the trace of what was last refused, if a new epoch's connection has sent that refusal. */
+    RecordFingerprints withoutReported(ProducerBatch batch) {
+        Refusal told = lastRefusal;
+        if (told == null || !batch.connection().answered().hasRefused(told.epoch, told.sequence)) {
+            return this;
+        }
+        RecordFingerprints rest = after(null, dropped, 0);
+        if (told.piece == 0) {
+            return told.trace == NO_TRACE ? rest : rest.without(told.trace);
+        }
+        List<Span> all = allSpans();
+        Span cut = all.get(told.trace);
+        all.set(told.trace, new Span(cut.records - told.piece, cut.earliest, cut.millis));
+        if (firstOf(batch).encoded().checksum() == told.first) {
+            // What a program sends again queues behind all that its client has yet to retry.
+            all.replaceAll(span -> Span.whole(span.records));
+        }
+        return rest.withTraces(own, earlier, all);
+    }
+
+    /** Returns what is to be kept after refusing a batch that may have traced records, or null if it has none. */
+    @Nullable
+    RecordFingerprints afterRecognising(ProducerBatch batch) {
+        IntHashSet checksums = new IntHashSet();
+        checksums.add(batch.changes().checksum());
+        ChangeFormat record = new ChangeFormat();
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            record.read(in);
+            checksums.add(record.encoded().checksum());
+        }
+        Span span = Span.of(batch);
+        List<Span> all = allSpans();
+        int[] ends = lastOf(earlier, own, all.size());
+        for (int trace = 0; trace < ends.length; trace++) {
+            boolean hasEnd = checksums.contains(ends[trace]);
+            if (hasEnd || all.get(trace).mayEnclose(span)) {
+                return after(new Refusal(batch, trace, hasEnd ? 0 : batch.count()), dropped, refused);
+            }
+        }
+        return checksums.contains(refused) ? after(new Refusal(batch, NO_TRACE, 0), dropped, refused) : null;
     }
 
     /** Returns whether a batch may be one whose trace was dropped. */
@@ -71,33 +199,7 @@ record RecordFingerprints(
 
     /** Counts such a batch, of which a producer can have had only so many under way. Its timestamps need not rise. */
     RecordFingerprints afterRefusing(ProducerBatch batch, int most) {
-        ChangeFormat last = new ChangeFormat();
-        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
-            last.read(in);
-        }
-        return new RecordFingerprints(
-                connection,
-                own,
-                earlier,
-                movedAt,
-                latest,
-                untraced,
-                Math.min(dropped, most) - 1,
-                last.encoded().checksum());
-    }
-
-    /** Returns whether a batch has a record that left a trace. */
-    boolean recognise(ProducerBatch batch) {
-        ChangeFormat record = new ChangeFormat();
-        ByteReader in = batch.changes().reader();
-        record.read(in);
-        while (!has(record.encoded().checksum())) {
-            if (!in.hasRemaining()) {
-                return has(batch.changes().checksum());
-            }
-            record.read(in);
-        }
-        return true;
+        return after(new Refusal(batch, NO_TRACE, 0), Math.min(dropped, most) - 1, lastChecksumOf(batch));
     }
 
     /** Returns the doubt about batches that are older than the traces, in case a client has more than five in flight. */
@@ -111,23 +213,55 @@ record RecordFingerprints(
     }
 
     static long firstTimestampOf(ProducerBatch batch) {
-        ChangeFormat record = new ChangeFormat();
-        record.read(batch.changes().reader());
-        return timestampOf(record);
+        return timestampOf(firstOf(batch));
+    }
+
+    private RecordFingerprints after(@Nullable Refusal refusal, int nowDropped, int nowRefused) {
+        return new RecordFingerprints(
+                connection, own, earlier, movedAt, latest, untraced, nowDropped, nowRefused, spans, refusal);
+    }
+
+    private RecordFingerprints withTraces(int[] newOwn, int[] newEarlier, List<Span> newSpans) {
+        return new RecordFingerprints(
+                connection, newOwn, newEarlier, movedAt, latest, untraced, dropped, refused, newSpans, null);
+    }
+
+    private RecordFingerprints without(int trace) {
+        List<Span> rest = allSpans();
+        rest.remove(trace);
+        return withTraces(allBut(own, trace - earlier.length), allBut(earlier, trace), rest);
+    }
+
+    private List<Span> allSpans() {
+        List<Span> all = new ArrayList<>(Collections.nCopies(earlier.length + own.length - spans.size(), Span.whole(0)));
+        all.addAll(spans);
+        return all;
     }
 
     private boolean isRecent(long now) {
         return now - movedAt < RETRY_MICROS;
     }
 
-    private boolean has(int trace) {
-        return trace == refused
-                || Arrays.stream(own).anyMatch(each -> each == trace)
-                || Arrays.stream(earlier).anyMatch(each -> each == trace);
+    private static ChangeFormat firstOf(ProducerBatch batch) {
+        ChangeFormat record = new ChangeFormat();
+        record.read(batch.changes().reader());
+        return record;
+    }
+
+    private static int lastChecksumOf(ProducerBatch batch) {
+        ChangeFormat record = new ChangeFormat();
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            record.read(in);
+        }
+        return record.encoded().checksum();
     }
 
     private static long timestampOf(ChangeFormat record) {
         return record.hasTimestamp() ? record.timestamp() : 0;
+    }
+
+    private static int[] allBut(int[] all, int place) {
+        return IntStream.range(0, all.length).filter(i -> i != place).map(i -> all[i]).toArray();
     }
 
     private static int[] lastOf(int[] first, int[] second, int most) {

@@ -195,9 +195,6 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param sequence the producer's number for the first change
      * @param changes {@code count} changes in {@link braid.model.ChangeFormat}
      * @param identity the table's, since a recovery of the catalog may give its id to another; or 0 for any
-     * @param connection a random number for the connection that it came by
-     * @param followsFailure whether the last batch was saved in a request that failed for good, so that its number may come again
-     * @param spansNodes whether its producer may go on at another node while batches are unanswered, as Java's does
      */
     public record ProducerBatch(
             int table,
@@ -208,11 +205,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             int count,
             Bytes changes,
             long identity,
-            long connection,
-            boolean followsFailure,
-            boolean spansNodes) {
+            ProducerConnection connection) {
         public ProducerBatch(int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
-            this(table, stream, producer, epoch, sequence, count, changes, 0, 0, false, false);
+            this(table, stream, producer, epoch, sequence, count, changes, 0, new ProducerConnection(0, ProducerConnection.Client.LIBRDKAFKA));
         }
 
         /** Returns the room that such a batch takes in an intake, which adds partition ids and a producer's mark. */

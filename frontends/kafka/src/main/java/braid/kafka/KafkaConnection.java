@@ -76,7 +76,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final Claims claims = new Claims();
-    final Rewinds rewinds = new Rewinds();
+    final SentAnswers answers = new SentAnswers();
     final WriteScope errand;
     final WriteQueue writes;
     final ProducerHandover handover;

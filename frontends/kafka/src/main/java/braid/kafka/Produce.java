@@ -1,5 +1,9 @@
 package braid.kafka;
 
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Client;
+import braid.kafka.SentAnswers.Asked;
+import braid.kafka.SentAnswers.Place;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Decoder.Decoded;
@@ -49,6 +53,7 @@ final class Produce {
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
     private final List<CompletableFuture<Void>> outcomes = new ArrayList<>();
+    private final List<Asked> numbered = new ArrayList<>();
 
     private Produce(Call<ProduceRequestData> call) {
         this.call = call;
@@ -86,7 +91,7 @@ final class Produce {
                 handedOver = production.handOver(topic.name(), data, answer, handedOver);
             }
         }
-        call.connection().beforeReply(() -> call.connection().rewinds.onReply(production.reply));
+        call.connection().beforeReply(() -> call.connection().answers.onReply(production.reply, production.numbered));
         return handedOver
                 .thenRun(() -> {
                     if (!call.caller().outbox.isCrowded()) {
@@ -121,7 +126,7 @@ final class Produce {
                 previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
                         .thenCompose(feed -> saveInTurn(
                                 feed,
-                                data,
+                                data, answer,
                                 assurance,
                                 saved -> outcomes.add(KafkaErrors.orElse(
                                         saved.thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
@@ -129,7 +134,7 @@ final class Produce {
     }
 
     private CompletableFuture<Void> saveInTurn(
-            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+            Feed table, PartitionProduceData data, PartitionProduceResponse answer, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
         if (!table.isTable()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -138,7 +143,7 @@ final class Produce {
         return call.connection().writes.awaitTurn().thenCompose(turn -> {
             CompletableFuture<?> obstacle;
             try {
-                obstacle = trySave(table, data, assurance, onStarted);
+                obstacle = trySave(table, data, answer, assurance, onStarted);
             } catch (BraidException refusal) {
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
                 return Broker.pause(call.broker().loop, 0)
@@ -146,13 +151,13 @@ final class Produce {
             }
             return obstacle == null
                     ? completedFuture(null)
-                    : obstacle.thenCompose(gone -> saveInTurn(table, data, assurance, onStarted));
+                    : obstacle.thenCompose(gone -> saveInTurn(table, data, answer, assurance, onStarted));
         });
     }
 
     /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
     private @Nullable CompletableFuture<?> trySave(
-            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+            Feed table, PartitionProduceData data, PartitionProduceResponse answer, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
         Broker broker = call.broker();
         if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
@@ -181,7 +186,7 @@ final class Produce {
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         Runnable giveBack = call.connection().countWrite(bytes);
         onStarted.accept(completedFuture(decoded)
-                .thenCompose(batch -> save(table, data.index(), batch, assurance))
+                .thenCompose(batch -> save(table, answer, batch, assurance))
                 .whenComplete((done, failure) -> {
                     giveBack.run();
                     saved.complete(failure == null);
@@ -212,7 +217,7 @@ final class Produce {
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 
-    private CompletableFuture<Long> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
+    private CompletableFuture<Long> save(Feed table, PartitionProduceResponse answer, Decoded decoded, Assurance assurance) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
@@ -220,6 +225,10 @@ final class Produce {
                     .writes
                     .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
         }
+        int partition = answer.index();
+        Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
+        numbered.add(asked);
+        Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
         return call.caller()
                 .outbox
                 .add(
@@ -234,9 +243,12 @@ final class Produce {
                                 decoded.count(),
                                 decoded.changes(),
                                 table.identity(),
-                                call.connection().id,
-                                call.connection().rewinds.areExpectedIn(table.name(), partition),
-                                !call.isFromLibrdkafka()))
+new ProducerConnection(call.connection().id, client, call.connection().answers.before(asked))))
+                .whenComplete((offset, failure) -> {
+                    if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
+                        asked.refusal = refusal.code();
+                    }
+                })
                 .thenApply(offset -> {
                     assurance.onSaved();
                     return offset;

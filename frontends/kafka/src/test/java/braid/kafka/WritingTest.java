@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -142,6 +143,10 @@ class WritingTest extends ClusterFixture {
                 assertThat(wire.produce("passed", Wire.batch(producer, 0, sequence, "a")))
                         .isEqualTo(Errors.NONE);
             }
+            assertThat(wire.produce("passed", Wire.batch(producer, 0, 0, "other")))
+                    .as("from a client that may give a number to other records")
+                    .isEqualTo(Errors.INVALID_RECORD);
+            wire.call(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java").setClientSoftwareVersion("4"), 3);
             assertThat(wire.produce("passed", Wire.batch(producer, 0, 20, "a")))
                     .isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
             assertThat(wire.produce("passed", Wire.batch(producer, 0, 40, "b"))).isEqualTo(Errors.INVALID_RECORD);

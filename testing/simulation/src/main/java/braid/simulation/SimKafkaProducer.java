@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
@@ -12,6 +13,7 @@ import braid.simulation.check.WriterReports;
 import braid.testing.SimHost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +50,14 @@ final class SimKafkaProducer {
     enum Library {
         /** Takes a new epoch in the one partition, and numbers its other batches again. */
         JAVA("apache-kafka-java", Errors.INVALID_PRODUCER_EPOCH),
-        /** Waits for all its answers, and then does the same in every partition. */
+        /** Waits for all its answers, and then does the same in every partition, cutting its batches again. */
         LIBRDKAFKA("librdkafka", Errors.INVALID_PRODUCER_EPOCH),
         /** Sends one batch at a time. It keeps its epoch, and gives the failed batch's number to the next. */
-        KAFKAJS("", Errors.UNKNOWN_SERVER_ERROR);
+        KAFKAJS("", Errors.UNKNOWN_SERVER_ERROR),
+        /** Sends one batch at a time. A record keeps its epoch and its number, but a retry is cut and dated anew. */
+        SARAMA("", Errors.UNKNOWN_SERVER_ERROR);
+
+        static final List<Library> OUTLASTING_LOSSES = List.of(JAVA, LIBRDKAFKA, KAFKAJS);
 
         final String software;
         final Errors fenced;
@@ -60,11 +66,14 @@ final class SimKafkaProducer {
             this.software = software;
             this.fenced = fenced;
         }
+
+        boolean pipelines() {
+            return this == JAVA || this == LIBRDKAFKA;
+        }
     }
 
     private static final class Batch {
         final List<Write> writes = new ArrayList<>();
-        long millis;
         int sequence;
         long baseOffset;
         boolean awaitingAnswer;
@@ -86,6 +95,9 @@ final class SimKafkaProducer {
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
     private Consumer<Errors> onRefused = code -> check(false, "A good batch was refused for good", code);
     private final Library library;
+    private final Map<Write, Long> timestamps = new HashMap<>();
+    private boolean letsRecordsExpire;
+    private boolean hasCutARetry;
     private boolean draining;
     private long id = NO_ID;
     private int highestEpoch;
@@ -111,6 +123,16 @@ final class SimKafkaProducer {
     SimKafkaProducer mayBeRefused(Consumer<Errors> listener) {
         onRefused = listener;
         return this;
+    }
+
+    /** Now and then gives up a partition's oldest record after a failed attempt, and so takes a new epoch. */
+    void lettingRecordsExpire() {
+        letsRecordsExpire = true;
+    }
+
+    /** Returns whether a refusal may be due to this producer's having changed a retry. */
+    boolean hasEarned(Errors refusal) {
+        return hasCutARetry && refusal == (library == Library.SARAMA ? Errors.INVALID_RECORD : library.fenced);
     }
 
     /** For a cluster that has lost most of its nodes, in which trying any node would take minutes. */
@@ -171,6 +193,7 @@ final class SimKafkaProducer {
                 .flatMap(each -> each.inFlight.stream())
                 .noneMatch(batch -> batch.awaitingAnswer)) {
             draining = false;
+            partitions.values().forEach(Partition::cutAgain);
             partitions.values().forEach(Partition::renumber);
             partitions.values().forEach(Partition::send);
         }
@@ -184,6 +207,7 @@ final class SimKafkaProducer {
         private int failures;
         private int epoch;
         private int nextSequence;
+        private boolean oldestHasExpired;
 
         Partition(TopicPartition name) {
             this.name = name;
@@ -199,13 +223,9 @@ final class SimKafkaProducer {
             }
             while ((id != NO_ID || !idempotent)
                     && !unsent.isEmpty()
-                    && inFlight.size() < (idempotent && library == Library.KAFKAJS ? 1 : IN_FLIGHT)
+                    && inFlight.size() < (idempotent && !library.pipelines() ? 1 : IN_FLIGHT)
                     && inFlight.stream().allMatch(batch -> batch.awaitingAnswer)) {
-                Batch batch = new Batch();
-                batch.millis = host.loop().wallMicros() / 1000;
-                while (!unsent.isEmpty() && batch.writes.size() < BATCH_RECORDS) {
-                    batch.writes.add(unsent.remove());
-                }
+                Batch batch = cut(unsent, hasCutARetry ? anySize() : BATCH_RECORDS);
                 number(batch);
                 inFlight.add(batch);
                 attempt(batch);
@@ -218,6 +238,53 @@ final class SimKafkaProducer {
             inFlight.forEach(this::number);
         }
 
+        void cutAgain() {
+            ArrayDeque<Write> records = new ArrayDeque<>();
+            inFlight.forEach(batch -> records.addAll(batch.writes));
+            inFlight.clear();
+            if (oldestHasExpired && !records.isEmpty()) {
+                failed.add(records.remove());
+                unanswered--;
+                reports.onFinalError();
+            }
+            oldestHasExpired = false;
+            while (!records.isEmpty() && inFlight.size() < IN_FLIGHT) {
+                inFlight.add(cut(records, anySize()));
+            }
+            records.descendingIterator().forEachRemaining(unsent::addFirst);
+        }
+
+        private int anySize() {
+            return 1 + cluster.random().nextInt(BATCH_RECORDS);
+        }
+
+        private Batch cut(ArrayDeque<Write> records, int most) {
+            Batch batch = new Batch();
+            while (!records.isEmpty() && batch.writes.size() < most) {
+                timestamps.putIfAbsent(records.element(), host.loop().wallMicros() / 1000);
+                batch.writes.add(records.remove());
+            }
+            return batch;
+        }
+
+        private void retry(Batch batch) {
+            batch.awaitingAnswer = false;
+            if (library == Library.SARAMA) {
+                hasCutARetry = true;
+                inFlight.remove(batch);
+                nextSequence = batch.sequence;
+                batch.writes.forEach(timestamps::remove);
+                new ArrayDeque<>(batch.writes).descendingIterator().forEachRemaining(unsent::addFirst);
+            } else if (letsRecordsExpire && cluster.random().nextInt(4) == 0) {
+                hasCutARetry = true;
+                oldestHasExpired = true;
+                highestEpoch++;
+                draining = true;
+            }
+            node = client.anyNode();
+            send();
+        }
+
         private void number(Batch batch) {
             batch.sequence = nextSequence;
             nextSequence += batch.writes.size();
@@ -227,10 +294,7 @@ final class SimKafkaProducer {
             batch.awaitingAnswer = true;
             Futures.whenDone(host.loop(), produce(batch), error -> onAnswer(batch, error), refusal -> {
                 if (idempotent) {
-                    host.loop().schedule(BACKOFF_MICROS, () -> {
-                        batch.awaitingAnswer = false;
-                        send();
-                    });
+host.loop().schedule(BACKOFF_MICROS, () -> retry(batch));
                 } else {
                     if (SimKafkaClient.hasLapsed(refusal)) {
                         batch.writes.forEach(cluster.history::lapsed);
@@ -243,7 +307,7 @@ final class SimKafkaProducer {
         private CompletableFuture<Errors> produce(Batch batch) {
             SimpleRecord[] records = batch.writes.stream()
                     .map(write -> new SimpleRecord(
-                            batch.millis,
+                            requireNonNull(timestamps.get(write)),
                             write.key().copy(),
                             write.value() == null ? null : write.value().copy(),
                             write.headers().stream()
@@ -261,7 +325,7 @@ final class SimKafkaProducer {
             var request = new ProduceRequestData().setAcks((short) -1);
             request.topicData()
                     .add(new TopicProduceData().setName(name.table.name()).setPartitionData(List.of(data)));
-            return client.call(idempotent ? client.anyNode() : node, request, 9, ProduceResponseData.class)
+            return client.call(idempotent && library.pipelines() ? client.anyNode() : node, request, 9, ProduceResponseData.class)
                     .thenApply(reply -> {
                         var answer = reply.responses()
                                 .iterator()
@@ -290,6 +354,9 @@ final class SimKafkaProducer {
                 nextSequence = refused.sequence;
                 return;
             }
+            if (library == Library.SARAMA) {
+ return;
+ }
             highestEpoch++;
             draining = idempotent && library == Library.LIBRDKAFKA;
             if (!draining) {

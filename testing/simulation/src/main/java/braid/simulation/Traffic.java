@@ -44,11 +44,14 @@ final class Traffic {
         }
         for (int i = random.nextInt(3); i > 0; i--) {
             Library library = cluster.pick(List.of(Library.values()));
-            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0, library)
-                    .mayBeRefused(code -> check(
-                            cluster.history.loss() != null && code == library.fenced,
-                            "A good batch was refused for good",
-                            code));
+            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0, library);
+            producer.mayBeRefused(code -> check(
+                    (cluster.history.loss() != null && code == library.fenced) || producer.hasEarned(code),
+                    "A good batch was refused for good",
+                    code));
+            if (library == Library.LIBRDKAFKA && random.nextBoolean()) {
+                producer.lettingRecordsExpire();
+            }
             producers.add(producer);
             clients.add(producer.host);
         }

@@ -122,7 +122,7 @@ final class Veterans {
 
     private Way kafka() {
         SimKafkaProducer producer = new SimKafkaProducer(
-                        cluster, true, cluster.pick(List.of(SimKafkaProducer.Library.values())))
+                        cluster, true, cluster.pick(SimKafkaProducer.Library.OUTLASTING_LOSSES))
                 .avoidingDeadNodes()
                 .mayBeRefused(error -> {});
         return (table, key) -> {

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -394,6 +396,8 @@ class KafkaProducersTest {
         "1,0,true,JAVA",
         "2,0,false,JAVA",
         "3,1,true,JAVA",
+        "4,1,false,JAVA",
+        "5,1,true,JAVA",
         "6,0,true,JAVA"
     })
     void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(
@@ -410,7 +414,7 @@ class KafkaProducersTest {
 
         for (SimKafkaProducer producer : producers) {
             assertThat(producer.failed).isNotEmpty();
-            assertWritesGoOn(producer);
+            assertWritesGoOn(producer, library == Library.JAVA && hasLostMarks(shard) ? 5 * cluster.nodes.size() : 6);
         }
         List<Change> changes = read();
         assertEachKeyInOrder(changes);
@@ -590,8 +594,18 @@ class KafkaProducersTest {
 
     /** Each partition may fail six times first. */
     private void assertWritesGoOn(SimKafkaProducer producer) {
+        assertWritesGoOn(producer, 6);
+    }
+
+    /** Java's client may then have had five batches under way at each node, of which no trace is left. */
+    private boolean hasLostMarks(int shard) {
+        SimNode leader = cluster.leaderOf(shard).orElseThrow();
+        return SimCluster.shardOn(leader, shard).registers().get("intake/lost/marks") != null;
+    }
+
+    private void assertWritesGoOn(SimKafkaProducer producer, int failures) {
         List<Write> last = List.of();
-        for (int attempt = 0; attempt < 7; attempt++) {
+        for (int attempt = 0; attempt <= failures; attempt++) {
             last = IntStream.range(0, KEYS)
                     .mapToObj(key -> producer.write(orders, producer.host.name() + "-" + key, "value"))
                     .toList();
@@ -673,9 +687,7 @@ class KafkaProducersTest {
                 batch.count(),
                 batch.changes(),
                 0,
-                connection,
-                false,
-                fromJava);
+new ProducerConnection(connection, fromJava ? Client.JAVA : Client.LIBRDKAFKA));
     }
 
     private String keyIn(int shard) {

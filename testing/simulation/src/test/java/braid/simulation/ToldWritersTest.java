@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.protocol.ProducerConnection.Answered;
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How often writers that can keep no position are told of a loss, and how they go on. */
 final class ToldWritersTest extends Story {
     private long producer;
+    private Answered answered = Answered.nothingIn(0);
 
     @Test
     void afterARestoreAProducerFailsOnlyOnceAndForWhatIsStillSaved() {
@@ -79,6 +83,8 @@ final class ToldWritersTest extends Story {
 
         assertThat(produce(0, 0, "told", 2)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produce(0, 0, "told", 3)).as("if the refusal was lost").isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, 0, "cut again", 3)).as("while it may be lost").isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        answered = new Answered(0, 0, 0, new int[] {0}, Answered.NO_NUMBER);
         assertThat(produce(0, 0, "unanswered", 4)).isEqualTo(ErrorCode.CONFLICT);
         assertThat(produce(0, 0, "new", 5)).isNull();
         assertThat(produce(0, 1, "unanswered", 6)).isEqualTo(ErrorCode.CONFLICT);
@@ -153,7 +159,7 @@ final class ToldWritersTest extends Story {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(
                 record, Bytes.utf8(keyIn(1)), 0, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, timestamp);
-        var batch = new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view(), 0, 0, false, true);
+        var batch = new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view(), 0, new ProducerConnection(0, Client.OTHER, answered));
         var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
                 .outcomes()
                 .get(0)
