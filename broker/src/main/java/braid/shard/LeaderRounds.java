@@ -26,6 +26,7 @@ final class LeaderRounds {
     private static final int OFF_LOOP_DIVISOR = 16;
 
     final WriteGate gate;
+    final OwedParts owedParts;
     final StampClock clock;
     final DateCheck dateCheck;
 
@@ -43,6 +44,7 @@ final class LeaderRounds {
         this.clock = new StampClock(context);
         this.dateCheck = new DateCheck(context);
         this.gate = WriteGate.of(context);
+        this.owedParts = new OwedParts(context.loop());
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
 

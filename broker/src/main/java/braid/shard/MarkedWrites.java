@@ -1,5 +1,7 @@
 package braid.shard;
 
+import java.util.ArrayList;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.BraidException;
@@ -9,7 +11,7 @@ import braid.shard.Command.Block;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
 
 /**
@@ -38,24 +40,62 @@ public final class MarkedWrites {
         shards.requireRoom(shards.led(shard.id()), bytes);
     }
 
-    /**
-     * Commits changes, which are as in a {@link Batch}, and returns their stamp. After a failure they may or may not be saved.
-     *
-     * @param stillWanted is asked just before the entry is proposed
-     */
-    public CompletableFuture<Long> save(Bytes changes, ProducerMarks marks, BooleanSupplier stillWanted) {
-        CompletableFuture<WriteGate.Pass> entered = new CompletableFuture<>();
-        var source =
-                new WriteGate.Source("", PartitionIds.table(changes.reader().readVarint()));
-        try {
-            leading.gate.offer(
-                    source, SESSION + shard.id(), changes.length(), (pass, hasWaited) -> entered.complete(pass));
-        } catch (BraidException overloaded) {
-            entered.completeExceptionally(overloaded);
+    /** One writer's way through the gate, with a pass for each of its tables. */
+    public final class Admission implements WriteGate.Waiter {
+        private final int tables;
+        private final Runnable onGranted;
+        private final List<WriteGate.Pass> passes = new ArrayList<>();
+
+        private Admission(int tables, Runnable onGranted) {
+            this.tables = tables;
+            this.onGranted = onGranted;
         }
-        return entered.thenCompose(pass -> encode(changes)
-                .thenCompose(block -> propose(block, marks, stillWanted))
-                .whenComplete((stamp, failure) -> leading.gate.leave(pass, failure == null)));
+
+        @Override
+        public void enter(WriteGate.Pass pass, boolean hasWaited) {
+            passes.add(pass);
+            if (isGranted()) {
+                onGranted.run();
+            }
+        }
+
+        public boolean isGranted() {
+            return passes.size() == tables;
+        }
+
+        /** To be called once, when the writer is answered. */
+        public void end(boolean saved) {
+            if (!isGranted()) {
+                leading.gate.withdraw(waiter -> waiter == this);
+            }
+            passes.forEach(pass -> leading.gate.leave(pass, saved));
+        }
+    }
+
+    /** Queues a token's changes at the gate, or throws {@code OVERLOADED}. */
+    public Admission admit(String token, Map<Integer, Integer> bytesByTable, Runnable onGranted) {
+        Admission admission = new Admission(bytesByTable.size(), onGranted);
+        try {
+            bytesByTable.forEach((table, bytes) -> {
+                long queue = ((long) token.hashCode() << Integer.SIZE) | Integer.toUnsignedLong(table);
+                leading.gate.offer(new WriteGate.Source(token, table), queue, bytes, admission);
+            });
+        } catch (BraidException overloaded) {
+            admission.end(false);
+            throw overloaded;
+        }
+        return admission;
+    }
+
+    /**
+     * Commits admitted changes, which are as in a {@link Batch}, and returns their stamp. After a failure they may or may not
+     * be saved.
+     *
+     * @param obstacle is asked just before the entry gets its place in the log
+     */
+    public CompletableFuture<Long> save(
+            Bytes changes, ProducerMarks marks, Supplier<@Nullable BraidException> obstacle) {
+        return encode(changes).thenCompose(block -> propose(block, marks, obstacle.get()));
     }
 
     private CompletableFuture<Block> encode(Bytes changes) {
@@ -69,9 +109,8 @@ public final class MarkedWrites {
                 : completedFuture(job.get());
     }
 
-    private CompletableFuture<Long> propose(Block block, ProducerMarks marks, BooleanSupplier stillWanted) {
-        BraidException refusal =
-                stillWanted.getAsBoolean() ? shard.registers().refusalOf(marks.puts()) : leading.notLeader(shard.id());
+    private CompletableFuture<Long> propose(Block block, ProducerMarks marks, @Nullable BraidException obstacle) {
+        BraidException refusal = obstacle != null ? obstacle : shard.registers().refusalOf(marks.puts());
         return refusal == null
                 ? shard.submit(block.withRoom(shard.room().kib()).withMarks(marks))
                 : CompletableFuture.failedFuture(refusal);

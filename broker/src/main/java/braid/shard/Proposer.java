@@ -93,7 +93,7 @@ final class Proposer {
         return gatheredBytes;
     }
 
-    /** Takes a batch for a coming entry, or throws {@code OVERLOADED}. */
+    /** Takes a batch for a coming entry, or throws if it must come again later. */
     void add(Link sender, Batch batch) {
         Write write = new Write(sender, batch);
         LeaderTime now = shard.tenure().now();
@@ -103,6 +103,8 @@ final class Proposer {
                     Ack.refusing(batch, LeaderStopwatch.tooLate(batch.shard())).at(now));
             return;
         }
+        leading.owedParts.onArrival(batch);
+        leading.owedParts.requireNoneBefore(shard, batch);
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
         leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
     }

@@ -1,5 +1,12 @@
 package braid.topic;
 
+import braid.host.Loop;
+import braid.shard.OwedParts;
+import braid.protocol.WriteProtocol.Batch;
+import braid.topic.TopicProtocol.Backlog;
+import braid.shard.Registers.Register;
+import java.util.ArrayList;
+import java.util.Comparator;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -17,11 +24,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a shard whose replicas have all started from their disks save what the intakes still hold for it, before any other
- * write. The disks may be a backup. Those parts may then have been acknowledged since, and must not follow newer writes.
+ * Has a shard's new leader save what the intakes still hold for it, before any other write. Their producers may have given
+ * those parts up while the shard was down. If its replicas have all started from their disks, which may be a backup, the
+ * parts may even have been acknowledged, and so readers wait too.
  *
- * <p>An intake leaves a register in a shard before it first commits a part for it. The shard's leader fetches the parts
- * of each intake whose register is older than the cold start, and then writes the register again.
+ * <p>An intake leaves a register in a shard before it first commits a part for it. After a cold start the shard's leader
+ * writes the register again once it has that intake's parts.
  */
 final class ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
@@ -30,19 +38,28 @@ final class ColdStart {
     /** An intake whose shard is lost must not stop all others. Its parts are then saved late, if ever. */
     private static final long PATIENCE_MICROS = 30_000_000;
 
-    private static final long PAUSE_MICROS = 50_000;
+    /** The same for any other change of leader. It is longer than the intake's own failover. */
+    private static final long WARM_PATIENCE_MICROS = 2_500_000;
+
+    private static final long PAUSE_MICROS = 20_000;
+    private static final Backlog NOTHING = new Backlog(List.of(), new long[0]);
+
+    private record Dated(long stamp, Batch part) {}
 
     private final NodeContext context;
     private final Shard shard;
     private final long term;
-    private final long deadline;
-    private int awaited;
+    private final OwedParts owedParts;
+    private final List<Register> senders;
+    private final long begunAt;
 
-    private ColdStart(NodeContext context, Shard shard) {
+    private ColdStart(NodeContext context, Shard shard, OwedParts owedParts) {
         this.context = context;
         this.shard = shard;
         this.term = shard.replica().term();
-        this.deadline = context.loop().nowMicros() + PATIENCE_MICROS;
+        this.owedParts = owedParts;
+        this.senders = shard.registers().under(SENDERS);
+        this.begunAt = context.loop().nowMicros();
     }
 
     /**
@@ -57,47 +74,80 @@ final class ColdStart {
     }
 
     /** To be called when this node begins to lead a shard. */
-    static void catchUp(NodeContext context, Shard shard) {
-        List<Integer> intakes = shard.registers().under(SENDERS).stream()
-                .filter(sender -> sender.stamp() <= shard.marks().coldStartAfter())
-                .map(sender -> Integer.valueOf(sender.key().substring(SENDERS.length())))
-                .toList();
-        ColdStart start = new ColdStart(context, shard);
-        start.awaited = intakes.size();
-        shard.awaitIntakes(!intakes.isEmpty());
-        intakes.forEach(start::fetch);
+    static void catchUp(NodeContext context, Shard shard, OwedParts owedParts) {
+        ColdStart start = new ColdStart(context, shard, owedParts);
+        shard.awaitIntakes(start.senders.stream().anyMatch(start::isCold));
+        owedParts.setFetching(shard.id(), !start.senders.isEmpty());
+        if (!start.senders.isEmpty()) {
+            start.attempt();
+        }
     }
 
-    private void fetch(int intake) {
+    private boolean isCold(Register sender) {
+        return sender.stamp() <= shard.marks().coldStartAfter();
+    }
+
+    private void attempt() {
         if (isOver()) {
             return;
         }
         Futures.whenDone(
                 context.loop(),
-                backlogSaved(intake)
-                        .thenCompose(saved -> shard.update(List.of(new Put(SENDERS + intake, Put.ANY, Bytes.EMPTY)))),
-                stamp -> {
-                    if (--awaited == 0 && !isOver()) {
+                Futures.all(senders.stream().map(this::fetch).toList()).thenCompose(this::save),
+                saved -> {
+                    if (!isOver()) {
                         shard.awaitIntakes(false);
+                        owedParts.setFetching(shard.id(), false);
                     }
                 },
-                refusal -> context.loop().schedule(PAUSE_MICROS, () -> fetch(intake)));
+                refusal -> context.loop().schedule(PAUSE_MICROS, this::attempt));
     }
 
-    /** The intake forwards the same parts later, and the shard then takes them for repeats. */
-    private CompletableFuture<?> backlogSaved(int intake) {
-        if (context.loop().nowMicros() > deadline) {
-            LOG.warn("Shard {} takes writes again, though it has not heard from shard {}", shard.id(), intake);
-            return CompletableFuture.completedFuture(null);
+    private CompletableFuture<Backlog> fetch(Register sender) {
+        int intake = Integer.parseInt(sender.key().substring(SENDERS.length()));
+        long left = isCold(sender) ? begunAt + PATIENCE_MICROS - context.loop().nowMicros() : 0;
+        CompletableFuture<Backlog> backlog = new CompletableFuture<>();
+        Loop.Timer patience = context.loop().schedule(Math.max(left, WARM_PATIENCE_MICROS), () -> {
+            if (!isOver()) {
+                LOG.warn("Shard {} takes writes again, though it has not heard from shard {}", shard.id(), intake);
+            }
+            backlog.complete(NOTHING);
+        });
+        ask(intake, backlog);
+        return backlog.whenComplete((answer, failure) -> patience.cancel());
+    }
+
+    private void ask(int intake, CompletableFuture<Backlog> backlog) {
+        if (!backlog.isDone() && !isOver()) {
+            var request = new ReadBacklog(intake, shard.id(), context.catalog().recoveries().size());
+            Futures.whenDone(
+                    context.loop(),
+                    context.leaders().callOnce(request),
+                    backlog::complete,
+                    refusal -> context.loop().schedule(PAUSE_MICROS, () -> ask(intake, backlog)));
         }
-        int recoveries = context.catalog().recoveries().size();
-        return context.leaders()
-                .callOnce(new ReadBacklog(intake, shard.id(), recoveries))
-                .thenCompose(backlog -> isOver()
-                        ? Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.")
-                        : Futures.all(backlog.parts().stream()
-                                .map(part -> shard.submit(new Append(List.of(part))))
-                                .toList()));
+    }
+
+    /** The oldest go first. The intakes forward the same parts later, and the shard then takes them for repeats. */
+    private CompletableFuture<List<Long>> save(List<Backlog> backlogs) {
+        if (isOver()) {
+            return Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
+        }
+        List<Dated> parts = new ArrayList<>();
+        for (Backlog backlog : backlogs) {
+            long stamp = Long.MIN_VALUE;
+            for (int i = 0; i < backlog.parts().size(); i++) {
+                stamp = Math.max(stamp, backlog.stamps()[i]);
+                parts.add(new Dated(stamp, backlog.parts().get(i)));
+            }
+        }
+        parts.sort(Comparator.comparingLong(Dated::stamp));
+        List<CompletableFuture<Long>> entries = new ArrayList<>();
+        parts.forEach(each -> entries.add(shard.submit(new Append(List.of(each.part)))));
+        return Futures.all(entries).thenCompose(saved -> Futures.all(senders.stream()
+                .filter(this::isCold)
+                .map(sender -> shard.update(List.of(new Put(sender.key(), Put.ANY, Bytes.EMPTY))))
+                .toList()));
     }
 
     private boolean isOver() {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -235,11 +236,15 @@ final class Intake {
         if (hasLoss() || head.recoveries < recoveries) {
             throw recovering();
         }
-        return new Backlog(storedRounds().stream()
-                .filter(round -> round.madeAfter() < shard.marks().coldStartAfter())
-                .flatMap(round -> round.batches().stream())
-                .filter(part -> part.shard() == target)
-                .toList());
+        List<Batch> parts = new ArrayList<>();
+        LongStream.Builder stamps = LongStream.builder();
+        for (Round round : storedRounds()) {
+            round.batches().stream().filter(part -> part.shard() == target).forEach(part -> {
+                parts.add(part);
+                stamps.add(round.madeAfter());
+            });
+        }
+        return new Backlog(parts, stamps.build().toArray());
     }
 
     void resend() {
@@ -451,7 +456,7 @@ final class Intake {
                 splitter.finish().stream()
                         .map(part -> withRecoveries(part, head.recoveries))
                         .toList(),
-                shard.closedStamp(),
+                shard.nextStamp() - 1,
                 splitter.origins());
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
@@ -480,7 +485,7 @@ final class Intake {
                 .orElse(next);
     }
 
-    /** Once in a round, a batch is saved however long that takes, and before all that come to this intake later. */
+    /** Once in a round, a batch is saved however long that takes, and shards keep newer writes behind it. */
     private void refuseLate() {
         LeaderTime now = shard.tenure().now();
         List<Submission> late = new ArrayList<>();

@@ -1,5 +1,11 @@
 package braid.topic;
 
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import braid.shard.MarkedWrites.Admission;
 import static braid.protocol.KafkaProtocol.PRODUCE_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Unlike an {@link Intake}, it forwards nothing: one log entry holds the changes of a {@link PinnedRound}, its
  * producers' new marks and the batches' offsets. One entry is under way at a time, and the next has all that came meanwhile.
  * A repeat or a refusal is answered after an entry too, so a deposed leader gives no answer.
+ *
+ * <p>Each submission waits at the node's gate for its own token and tables, before it joins a round. So no wait lies between
+ * the check of its deadline and its place in the log.
  */
 final class PinnedIntake {
     static final String PREFIX = "pinned/";
@@ -58,8 +67,12 @@ final class PinnedIntake {
      */
     private record Head(long uptime, int recoveries) {}
 
+    private record Writer(String token, int table) {}
+
     private record Submission(
             List<ProducerBatch> batches,
+            List<Writer> writers,
+            Admission admission,
             long bytes,
             @Nullable LeaderTime deadline,
             List<Supplier<Outcome>> outcomes,
@@ -102,7 +115,7 @@ final class PinnedIntake {
         return waitingBytes;
     }
 
-    CompletableFuture<Produced> submit(List<ProducerBatch> batches, @Nullable LeaderTime deadline) {
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches, String token, @Nullable LeaderTime deadline) {
         long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
         if (bytes > PRODUCE_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + PRODUCE_BYTES + " bytes.");
@@ -110,19 +123,44 @@ final class PinnedIntake {
         if (waitingBytes + bytes > WAITING_BYTES && bytes > sharedRoom.getAsLong()) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + shard.id() + " is behind with its writes.");
         }
-        Submission submission = new Submission(batches, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+        Map<Integer, Integer> bytesByTable = new TreeMap<>();
+        batches.forEach(batch -> bytesByTable.merge(batch.table(), batch.changes().length(), Integer::sum));
+        List<Writer> writers = bytesByTable.keySet().stream().map(table -> new Writer(token, table)).toList();
+        Admission admission = writes.admit(token, bytesByTable, this::advanceSoon);
+        Submission submission =
+                new Submission(batches, writers, admission, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
         waiting.add(submission);
         waitingBytes += bytes;
+        advanceSoon();
+        return submission.answer.whenComplete(
+                (produced, failure) -> admission.end(failure == null && !submission.outcomes.isEmpty()));
+    }
+
+    private void advanceSoon() {
         if (!busy) {
             busy = true;
             loop.execute(this::advance);
         }
-        return submission.answer;
     }
 
     void close() {
         closed = true;
-        fail(List.of(), new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader."));
+        fail(List.of(), deposed());
+    }
+
+    private BraidException deposed() {
+        return new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
+    }
+
+    /** The node may have stalled while the round was encoded. */
+    private @Nullable BraidException obstacleFor(List<Submission> round) {
+        if (closed) {
+            return deposed();
+        }
+        LeaderTime now = shard.tenure().now();
+        return round.stream().anyMatch(each -> LeaderStopwatch.hasPassed(each.deadline, now))
+                ? new BraidException(ErrorCode.TIMED_OUT, "A write of the round is past its deadline.")
+                : null;
     }
 
     private void advance() {
@@ -161,14 +199,18 @@ final class PinnedIntake {
             return;
         }
 
+        List<Submission> taken = takeAdmitted();
+        if (taken.isEmpty()) {
+            busy = false;
+            return;
+        }
         PinnedRound round = new PinnedRound(catalog, shard, known, uptime, expectedBytes);
-        List<Submission> taken = take(PRODUCE_BYTES);
         taken.forEach(each -> each.batches.forEach(batch -> each.outcomes.add(round.admit(batch))));
         ProducerMarks marks = round.finish(List.of(head));
         whenCommitted(
                 marks.starts().isEmpty()
                         ? shard.update(marks.puts())
-                        : writes.save(round.changes(), marks, () -> !closed),
+                        : writes.save(round.changes(), marks, () -> obstacleFor(taken)),
                 taken,
                 () -> taken.forEach(each ->
                         answer(each, each.outcomes.stream().map(Supplier::get).toList())));
@@ -179,9 +221,9 @@ final class PinnedIntake {
         if (why.code() == ErrorCode.DISK_FULL) {
             // A batch may be a repeat, and DISK_FULL would tell its producer that it is not saved.
             Outcome unknown = new Outcome(Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())));
-            take(Long.MAX_VALUE).forEach(each -> answer(each, Collections.nCopies(each.batches.size(), unknown)));
+            takeAll().forEach(each -> answer(each, Collections.nCopies(each.batches.size(), unknown)));
         } else if (why.code() != ErrorCode.OVERLOADED) {
-            take(Long.MAX_VALUE).forEach(each -> each.answer.completeExceptionally(why));
+            takeAll().forEach(each -> each.answer.completeExceptionally(why));
         }
         loop.schedule(ROOM_PAUSE_MICROS, this::advance);
     }
@@ -204,18 +246,40 @@ final class PinnedIntake {
     private void fail(List<Submission> inDoubt, BraidException why) {
         producers = null;
         List<Submission> all = new ArrayList<>(inDoubt);
-        all.addAll(take(Long.MAX_VALUE));
+        all.addAll(takeAll());
+        if (why.code() == ErrorCode.TIMED_OUT) {
+            // Frontends send these again in their order.
+            all.forEach(each -> each.answer.complete(Produced.late(shard.tenure().now())));
+            return;
+        }
         BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
         all.forEach(each -> each.answer.completeExceptionally(retry));
     }
 
-    private List<Submission> take(long mostBytes) {
+    private List<Submission> takeAll() {
+        List<Submission> taken = List.copyOf(waiting);
+        waiting.clear();
+        waitingBytes = 0;
+        return taken;
+    }
+
+    /** Takes a round's worth of those that have passed the gate, and follow none of their writers' that has not. */
+    private List<Submission> takeAdmitted() {
         List<Submission> taken = new ArrayList<>();
-        for (long room = mostBytes; !waiting.isEmpty() && waiting.element().bytes <= room; ) {
-            Submission next = waiting.remove();
-            room -= next.bytes;
-            waitingBytes -= next.bytes;
-            taken.add(next);
+        Set<Writer> atGate = new HashSet<>();
+        long room = PRODUCE_BYTES;
+        for (Iterator<Submission> inOrder = waiting.iterator(); inOrder.hasNext(); ) {
+            Submission next = inOrder.next();
+            if (!next.admission.isGranted() || !Collections.disjoint(atGate, next.writers)) {
+                atGate.addAll(next.writers);
+            } else if (next.bytes > room) {
+                break;
+            } else {
+                inOrder.remove();
+                room -= next.bytes;
+                waitingBytes -= next.bytes;
+                taken.add(next);
+            }
         }
         return taken;
     }

@@ -49,7 +49,7 @@ public final class TopicProtocol implements Vocabulary.Protocol {
             int shard,
             boolean pinned,
             List<ProducerBatch> batches,
-            @Nullable LeaderTime deadline) implements ToShard<Produced> {}
+            @Nullable LeaderTime deadline, String token) implements ToShard<Produced> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)
@@ -75,7 +75,7 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     @Tag(366)
     public record ProducerBegun(long id) implements Message {}
 
-    /** The parts that were committed before the intake's shard last started from its disks, in order. */
+    /** The parts that an intake still has, in order, and for each the stamp of its round. */
     @Tag(228)
-    public record Backlog(List<Batch> parts) implements Message {}
+    public record Backlog(List<Batch> parts, long[] stamps) implements Message {}
 }

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.shard.OwedParts;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -40,28 +41,30 @@ public final class TopicService implements Shards.Observer {
 
     private final NodeContext context;
     private final Proxy proxy;
+    private final OwedParts owedParts;
     private final NewProducers newProducers;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
     private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
-    private TopicService(NodeContext context, Proxy proxy) {
+    private TopicService(NodeContext context, Proxy proxy, OwedParts owedParts) {
+ this.owedParts = owedParts;
         this.context = context;
         this.proxy = proxy;
         this.newProducers = new NewProducers(context);
     }
 
     public static void start(NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach) {
-        TopicService topics = new TopicService(context, proxy);
+        TopicService topics = new TopicService(context, proxy, OwedParts.of(shards));
         shards.observe(topics);
         shards.serve(
                 Submit.class,
                 (shard, submit) -> submit.pinned()
-                        ? topics.pinnedIntakeOf(shards, shard).submit(submit.batches(), submit.deadline())
+                        ? topics.pinnedIntakeOf(shards, shard).submit(submit.batches(), submit.token(), submit.deadline())
                         : topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
                 ReadBacklog.class,
-                (shard, read) -> CompletableFuture.completedFuture(
-                        topics.intakeOf(shard).backlogFor(read.target(), read.recoveries())));
+(shard, read) -> shard.closeForRecord()
+ .thenApplyAsync(present -> topics.intakeOf(shards.led(read.shard())).backlogFor(read.target(), read.recoveries()), context.loop()));
         shards.serve(FindTimestamp.class, Offsets::search);
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
@@ -94,7 +97,7 @@ public final class TopicService implements Shards.Observer {
             earlierPinned.close();
         }
         if (leading) {
-            ColdStart.catchUp(context, shard);
+            ColdStart.catchUp(context, shard, owedParts);
         }
         if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);
@@ -149,6 +152,6 @@ public final class TopicService implements Shards.Observer {
         if (shard < 0 || shard >= shards) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no intake " + request.intake() + ".");
         }
-        return context.leaders().call(new Submit((int) shard, request.pinned(), request.batches(), request.deadline()));
+        return context.leaders().call(new Submit((int) shard, request.pinned(), request.batches(), request.deadline(), request.token()));
     }
 }

@@ -80,7 +80,7 @@ final class WriteAuthorizer {
         if (passed.isEmpty()) {
             return CompletableFuture.completedFuture(new Produced(verdicts, null));
         }
-        return save.apply(new Produce(produce.intake(), produce.pinned(), passed, produce.deadline()))
+        return save.apply(new Produce(produce.intake(), produce.pinned(), passed, produce.deadline(), token.name()))
                 .thenApply(reply -> {
                     Produced produced = (Produced) reply;
                     if (produced.wasLate()) {

@@ -177,15 +177,16 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * Saves batches through an intake. Safe to repeat. See {@link Deadlines}.
      *
      * @param intake the number of a section, or for batches of pinned tables that of their shard
+     * @param token as in a {@link WriteProtocol.Batch}
      */
     @Tag(217)
     public record Produce(
             int intake,
             boolean pinned,
             List<ProducerBatch> batches,
-            @Nullable LeaderTime deadline) implements Request<Produced> {
+            @Nullable LeaderTime deadline, String token) implements Request<Produced> {
         public Produce(int section, List<ProducerBatch> batches) {
-            this(section, false, batches, null);
+            this(section, false, batches, null, "");
         }
     }
 

@@ -221,7 +221,7 @@ final class Outbox {
         List<ProducerBatch> batches = load.entries.stream().map(Entry::batch).toList();
         Futures.whenDone(
                 loop,
-                client.call(new Produce(intake.number, intake.pinned, batches, deadline))
+                client.call(new Produce(intake.number, intake.pinned, batches, deadline, ""))
                         .whenComplete((produced, failure) -> {
                             queue.sentBytes -= load.bytes;
                             queue.sent.remove(load);
