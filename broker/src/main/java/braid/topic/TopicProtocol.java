@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.protocol.KafkaChecks.Partitioner;
+import braid.protocol.KafkaChecks.PartitionerInUse;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
@@ -16,7 +18,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366 and 540. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540 and 673. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -50,6 +52,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
             boolean pinned,
             List<ProducerBatch> batches,
             @Nullable LeaderTime deadline, String token) implements ToShard<Produced> {}
+
+    /** Passes on a frontend's proposal for the table of this identity. */
+    @Tag(673)
+    public record NotePartitioner(int shard, long table, Partitioner partitioner) implements ToShard<PartitionerInUse> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)

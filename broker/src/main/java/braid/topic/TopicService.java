@@ -66,6 +66,7 @@ public final class TopicService implements Shards.Observer {
 (shard, read) -> shard.closeForRecord()
  .thenApplyAsync(present -> topics.intakeOf(shards.led(read.shard())).backlogFor(read.target(), read.recoveries()), context.loop()));
         shards.serve(FindTimestamp.class, Offsets::search);
+        Partitioners.serve(context, shards);
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 

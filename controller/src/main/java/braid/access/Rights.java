@@ -80,6 +80,7 @@ final class Rights {
         onFeed(Level.READ, KafkaProtocol.ClaimOffset.class, KafkaProtocol.ClaimOffset::feed);
         onFeed(Level.READ, KafkaChecks.PeekHistory.class, KafkaChecks.PeekHistory::feed);
         onFeed(Level.WRITE, KafkaChecks.CheckRoom.class, KafkaChecks.CheckRoom::table);
+        onFeed(Level.WRITE, KafkaChecks.ProposePartitioner.class, KafkaChecks.ProposePartitioner::table);
         onFeed(Level.READ, GroupProtocol.Join.class, GroupProtocol.Join::feed);
         onFeed(Level.READ, GroupProtocol.Advance.class, GroupProtocol.Advance::feed);
         onFeed(Level.ADMIN, AdminProtocol.DropFeed.class, AdminProtocol.DropFeed::feed);

@@ -33,13 +33,20 @@ public final class PostgresCopy {
                 ALTER TABLE braid_rows DROP CONSTRAINT IF EXISTS braid_rows_pkey;
                 CREATE UNIQUE INDEX braid_rows_unique ON braid_rows (table_name, sha256(key));
                 CREATE INDEX ON braid_rows USING hash (key);
+            END IF;
+            IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('braid_rows') AND attname = 'stamp') THEN
+                ALTER TABLE braid_rows ADD partition integer, ADD stamp bigint;
             END IF; END $$
             """;
 
+    /** A pinned table can have a key in two partitions, which are read in any order. The change that was saved last wins. */
     private static final String APPLY = """
-            INSERT INTO braid_rows AS r VALUES (?, ?, ?, 1)
-            ON CONFLICT (table_name, sha256(key)) DO UPDATE SET value = excluded.value, changes = r.changes + 1
-            """;
+            INSERT INTO braid_rows AS r (table_name, key, value, changes, partition, stamp) VALUES (?, ?, ?, 1, ?, ?)
+            ON CONFLICT (table_name, sha256(key)) DO UPDATE SET changes = r.changes + 1,
+                value = CASE WHEN is_older THEN r.value ELSE excluded.value END,
+                partition = CASE WHEN is_older THEN r.partition ELSE excluded.partition END,
+                stamp = CASE WHEN is_older THEN r.stamp ELSE excluded.stamp END
+            """.replace("is_older", "excluded.partition <> r.partition AND (excluded.stamp, excluded.partition) < (r.stamp, r.partition)");
 
     private PostgresCopy() {}
 
@@ -99,17 +106,23 @@ public final class PostgresCopy {
             database.rollback();
             return false;
         }
+        apply(batch, database);
+        database.commit();
+        return true;
+    }
+
+    static void apply(Iterable<Change> changes, Connection database) throws SQLException {
         try (PreparedStatement apply = database.prepareStatement(APPLY)) {
-            for (Change change : batch) {
+            for (Change change : changes) {
                 Bytes value = change.value();
                 apply.setString(1, change.table());
                 apply.setBytes(2, change.key().copy());
                 apply.setBytes(3, value == null ? null : value.copy());
+apply.setInt(4, change.partition());
+apply.setLong(5, change.stamp());
                 apply.addBatch();
             }
             apply.executeBatch();
         }
-        database.commit();
-        return true;
     }
 }

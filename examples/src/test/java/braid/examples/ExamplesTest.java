@@ -1,5 +1,9 @@
 package braid.examples;
 
+import braid.model.Cursor;
+import braid.model.Position;
+import java.time.Instant;
+import braid.client.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -178,6 +182,26 @@ class ExamplesTest {
 
             assertThat(count(database, "SELECT count(*) FROM braid_rows")).isOne();
         }
+    }
+
+    @Test
+    void aKeyInTwoPartitionsEndsOnTheValueThatWasSavedLast(@TempDir Path folder) throws Exception {
+        startPostgres(folder);
+        try (Connection database = postgres.connect()) {
+            PostgresCopy.prepare(database);
+
+            PostgresCopy.apply(List.of(change(1, 20, "paid"), change(0, 10, "placed")), database);
+            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'paid'")).isOne();
+
+            PostgresCopy.apply(List.of(change(0, 30, "shipped")), database);
+            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'shipped'")).isOne();
+        }
+    }
+
+    private static Change change(int partition, long stamp, String value) {
+        Cursor cursor = new Cursor(1, partition, Position.endOf(stamp), 0);
+        return new Change(
+                "orders", partition, 1, stamp, Bytes.utf8("key"), Bytes.utf8(value), List.of(), cursor, true, null, Instant.EPOCH);
     }
 
     private void startPostgres(Path folder) throws Exception {

@@ -9,7 +9,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the Kafka frontend asks before it starts a group or a batch. Tags 220 to 224, and 360. */
+/** What the Kafka frontend asks before it starts a group or a batch. Tags 220 to 224, 360, 671 and 672. */
 public final class KafkaChecks implements Vocabulary.Protocol {
     /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
     @Tag(220)
@@ -67,4 +67,18 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     /** The refusal that a write would get for full disks, if any. */
     @Tag(360)
     public record Room(@Nullable Failure refusal) implements Message {}
+
+    /** The hashes by which stock clients place keys. */
+    public enum Partitioner {
+        MURMUR2,
+        CRC32,
+        FNV1A
+    }
+
+    /** Says how a producer places the keys of a pinned table, and asks how they are placed. */
+    @Tag(671)
+    public record ProposePartitioner(int table, Partitioner partitioner) implements Request<PartitionerInUse> {}
+
+    @Tag(672)
+    public record PartitionerInUse(Partitioner partitioner) implements Message {}
 }

@@ -24,6 +24,7 @@ final class Broker {
     final Apis apis;
     final Decoder decoder = new Decoder();
     final KeyOrder keyOrder = new KeyOrder();
+    final KeyPlacement keyPlacement = new KeyPlacement();
     final RefusalLog complaints;
     final CoordinatorLocator directory;
     final BatchCache cache;

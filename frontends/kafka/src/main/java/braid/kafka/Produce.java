@@ -175,7 +175,7 @@ final class Produce {
             }
         }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
-        if (Topics.partitionsOf(table) > 1 && !isPinned(table)) {
+        if (Topics.partitionsOf(table) > 1) {
             Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
             CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
             if (earlier != null) {
@@ -197,7 +197,7 @@ final class Produce {
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
         try {
-            return call.broker().keyOrder.admit(sent, decoded.changes());
+            return isPinned(table) ? call.broker().keyPlacement.admit(call, table, sent.partition(), decoded.changes()) : call.broker().keyOrder.admit(sent, decoded.changes());
         } catch (BraidException disorder) {
             if (call.request().acks() != 0) {
                 throw disorder;
