@@ -17,7 +17,7 @@ final class ProducerDoctor {
                                 Severity.WARNING,
                                 Ailment.RECORDS_DROPPED,
                                 "node " + seen.node(),
-                                "In the last hour it has hung up on a Kafka producer with acks=0. Records that such a producer has reported as sent may not be saved.",
+                                "In the last hour it has refused or hung up on a Kafka producer with acks=0. Records that such a producer has reported as sent may not be saved.",
                                 "The node's log names the producer and the cause. Give it acks=1 or acks=all, so that it hears of refusals."))
                 .toList();
     }

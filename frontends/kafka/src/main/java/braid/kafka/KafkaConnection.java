@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int REQUEST_BYTES = 8 << 20;
 
+    /** Kafka's limit, up to which sarama and others fill a write. A node takes that much only in a third of its budget. */
+    private static final int WRITE_BYTES = 100 << 20;
+
     /** With this much unanswered, the socket is left unread. */
     private static final int BACKLOG_BYTES = 8 << 20;
 
@@ -151,7 +154,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions"))
                 .chargedTo(channel);
-        this.frames = new FrameReader(unfinished, REQUEST_BYTES);
+        this.frames = new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.limit() / 3)));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()
@@ -239,13 +242,17 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
+    /** Tells the operator what a producer with acks=0 cannot be told. */
+    void reportLoss(String why) {
+        broker.context.onProducerDropped();
+        broker.loop.execute(() -> broker.complaints.log(this, "writes with acks=0, and may have lost records: " + why));
+    }
+
     /** A producer that is hung up on writes on elsewhere, so what it has sent here must first be past saving. */
     private void hangUp(String why, Runnable close) {
         if (leftovers.mustBeSaved() && !countedAsDropped.getAndSet(true)) {
-            broker.context.onProducerDropped();
-            broker.loop.execute(
-                    () -> broker.complaints.log(this, "writes with acks=0, and may have lost records: " + why));
-        }
+ reportLoss(why);
+ }
         if (!channel.isOpen()) {
             return;
         }
@@ -270,6 +277,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         lane.onBytes(input.readableBytes());
         try {
             for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
+                requireSize(frame, frame.length);
                 lane.onWhole(frame.length);
                 backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
                 unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
@@ -280,6 +288,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 }
                 waiting.add(request);
             }
+            if (frames.declaredLength() > REQUEST_BYTES && frames.arrivedBytes() >= Short.BYTES) {
+                requireSize(frames.peek(Short.BYTES), frames.declaredLength());
+            }
         } catch (MalformedException tooLong) {
             drop(String.valueOf(tooLong.getMessage()));
         }
@@ -287,6 +298,12 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
             broker.loop.execute(this::advance);
         }
         readIfRoom();
+    }
+
+    private static void requireSize(byte[] start, int length) {
+        if (length > REQUEST_BYTES && !isWrite(ByteBuffer.wrap(start))) {
+            throw new MalformedException("a frame has " + length + " bytes; the limit is " + REQUEST_BYTES);
+        }
     }
 
     @Override

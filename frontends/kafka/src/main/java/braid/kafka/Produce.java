@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import java.util.EnumSet;
+import java.util.Set;
 import braid.protocol.ProducerConnection;
 import braid.protocol.ProducerConnection.Client;
 import braid.kafka.SentAnswers.Asked;
@@ -49,6 +51,10 @@ final class Produce {
 
     /** What a plain producer's change takes beyond its bytes, in its part and its shard's answer. */
     private static final long WRITE_BYTES = 32;
+
+    /** To hang up on a producer with acks=0 for these would mend nothing, and lose the writes behind the refused one. */
+    private static final Set<ErrorCode> CONCERN_ONE_BATCH = EnumSet.of(
+            ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE, ErrorCode.FORBIDDEN, ErrorCode.DISK_FULL, ErrorCode.CONFLICT);
 
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
@@ -223,7 +229,7 @@ final class Produce {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
             return call.connection()
                     .writes
-                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
+                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000, call.request().acks() != 0);
         }
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
@@ -268,7 +274,9 @@ new ProducerConnection(call.connection().id, client, call.connection().answers.b
         answer.setErrorCode(KafkaErrors.ofWriting(why, call).code())
                 .setErrorMessage(why.getMessage())
                 .setBaseOffset(noOffset());
-        if (call.request().acks() == 0) {
+        if (call.request().acks() == 0 && CONCERN_ONE_BATCH.contains(why.code())) {
+            call.connection().reportLoss("a write to " + topic + " was refused: " + why.getMessage());
+        } else if (call.request().acks() == 0) {
             call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
         } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {
             call.complain("cannot write to " + topic + ": " + why.getMessage());

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.Outcome;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -28,18 +29,34 @@ import java.util.concurrent.CompletableFuture;
  * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
  * full disks only if none of its batch was saved. A batch for several shards is begun only if all have room, and if a disk
  * then fills under it, the rest waits for a while. A batch for a pinned table is never divided.
+ *
+ * <p>Answers leave in order. So a batch for a shard that does not answer is given up once a saved one waits behind it, or before
+ * its producer would hang up and send them all again.
  */
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
     private static final long ROOM_PAUSE_MICROS = 500_000;
+    private static final long PROBE_AFTER_MICROS = 500_000;
 
     /**
      * A part that waits for its shard.
      *
-     * @param waitsUntil the loop's time until which it is tried again on full disks
      * @param saved completes with its first change's Kafka offset, which has a meaning only in a pinned table
      */
-    private record Piece(Part part, long waitsUntil, CompletableFuture<Long> saved) {}
+    private record Piece(Part part, Turn turn, CompletableFuture<Long> saved) {}
+
+    /**
+     * A producer's batch.
+     *
+     * @param patientUntil the loop's time by which the producer should be answered
+     * @param isAwaited false with acks=0, when nobody would send it again
+     */
+    private record Turn(long number, int table, boolean isDivided, long patientUntil, boolean isAwaited) {
+        /** Returns until when its parts are tried again on full disks. */
+        long waitsUntil() {
+            return isDivided ? patientUntil : Long.MIN_VALUE;
+        }
+    }
 
     private final Loop loop;
     private final WriteScope errand;
@@ -49,6 +66,8 @@ final class WriteQueue {
     private final Map<Integer, ArrayDeque<Piece>> following = new HashMap<>();
 
     private long unsavedBytes;
+    private long turns;
+    private long lastSavedTurn;
 
     /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
@@ -68,21 +87,22 @@ final class WriteQueue {
     }
 
     /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
-    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
+    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean isAwaited) {
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
-        long waitsUntil = isDivided ? loop.nowMicros() + patienceMicros : Long.MIN_VALUE;
+        Turn turn = new Turn(++turns, table.id(), isDivided, loop.nowMicros() + patienceMicros, isAwaited);
         List<CompletableFuture<Long>> writes = new ArrayList<>();
         busy = true;
         return caller.rooms
                 .require(table.id(), isDivided ? parts.byShard().keySet() : Set.of())
-                .thenRun(() -> offer(caller, assurance, parts, waitsUntil, writes))
+                .thenRun(() -> offer(caller, assurance, parts, turn, writes))
                 .whenComplete((done, failure) -> {
                     busy = false;
                     giveTurnsSoon();
                 })
                 .thenCompose(all -> outcomeOf(writes))
+.thenRun(() -> lastSavedTurn = Math.max(lastSavedTurn, turn.number))
                 .thenCompose(saved -> assurance.confirm())
                 .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
@@ -116,12 +136,12 @@ final class WriteQueue {
     }
 
     private void offer(
-            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Long>> writes) {
+            Caller caller, Assurance assurance, Parts parts, Turn turn, List<CompletableFuture<Long>> writes) {
         parts.byShard().forEach((shard, inOrder) -> {
             boolean idle = !following.containsKey(shard);
             ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
             for (Part part : inOrder) {
-                queue.add(new Piece(part, waitsUntil, new CompletableFuture<>()));
+                queue.add(new Piece(part, turn, new CompletableFuture<>()));
                 writes.add(queue.getLast().saved.thenApply(offset -> {
                     assurance.onPartSaved(shard);
                     return offset;
@@ -147,19 +167,27 @@ final class WriteQueue {
             starts.add(batch.count() - queue.element().part.count());
             pieces.add(queue.remove());
         }
-        var unused = save(
-                        caller,
-                        batch,
-                        pieces.stream().mapToLong(Piece::waitsUntil).max().orElseThrow())
+        WriteScope scope = errand.part();
+        long waitsUntil = pieces.stream().mapToLong(piece -> piece.turn.waitsUntil()).max().orElseThrow();
+        CompletableFuture<Ack> saved = save(caller, scope, batch, waitsUntil);
+        if (pieces.stream().allMatch(piece -> piece.turn.isAwaited)) {
+            watch(caller, scope, pieces.get(0), saved);
+        }
+        var unused = saved
                 .whenCompleteAsync(
                         (ack, failure) -> {
                             unsavedBytes -= batch.bytes();
+                            // What was to follow a withdrawn batch must not pass its retry.
+                            while (failure != null && scope.whyWithdrawn() != null && !queue.isEmpty()) {
+                                unsavedBytes -= queue.element().part.bytes();
+                                pieces.add(queue.remove());
+                            }
                             giveTurnsSoon();
                             sendNext(caller, shard, queue);
                             for (int i = 0; i < pieces.size(); i++) {
                                 Piece piece = pieces.get(i);
                                 if (failure == null) {
-                                    piece.saved.complete(ack.offsetOf(starts.get(i)));
+                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
                                 } else {
                                     piece.saved.completeExceptionally(failure);
                                 }
@@ -168,13 +196,31 @@ final class WriteQueue {
                         loop);
     }
 
-    private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
+    /** A shard can know that a repeat is saved, and no longer where. */
+    static long offsetOf(Ack ack, int change) {
+        return ack.sequences().length == 0 ? Outcome.NO_OFFSET : ack.offsetOf(change);
+    }
+
+    private void watch(Caller caller, WriteScope scope, Piece first, CompletableFuture<Ack> saved) {
+        Loop.Timer timer = loop.schedule(PROBE_AFTER_MICROS, () -> {
+            var unused = caller.rooms.isSilent(first.turn.table, first.part.shard()).thenAccept(isSilent -> {
+                if (isSilent && (lastSavedTurn > first.turn.number || loop.nowMicros() >= first.turn.patientUntil)) {
+                    scope.withdraw(ShardSpace.silent(first.part.shard()));
+                } else {
+                    watch(caller, scope, first, saved);
+                }
+            });
+        });
+        var unused = saved.whenComplete((ack, failure) -> timer.cancel());
+    }
+
+    private CompletableFuture<Ack> save(Caller caller, WriteScope scope, Part batch, long waitsUntil) {
         return caller.sessions
-                .save(errand, batch)
+                .save(scope, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
                                 && loop.nowMicros() < waitsUntil
-                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, batch, waitsUntil))
+                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, scope, batch, waitsUntil))
                         : CompletableFuture.failedFuture(failure));
     }
 

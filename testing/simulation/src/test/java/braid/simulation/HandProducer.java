@@ -56,7 +56,11 @@ final class HandProducer {
 
     /** Sends one request, and returns the answer for its first topic. */
     CompletableFuture<PartitionProduceResponse> send(TopicProduceData... topics) {
-        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        return send(-1, topics);
+    }
+
+    CompletableFuture<PartitionProduceResponse> send(int acks, TopicProduceData... topics) {
+        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
         request.topicData().addAll(Arrays.asList(topics));
         return client.call(frontend, request, 9, ProduceResponseData.class)
                 .thenApply(reply ->

@@ -1,0 +1,79 @@
+package braid.simulation;
+
+import static braid.simulation.HandProducer.plain;
+import static braid.simulation.HandProducer.record;
+import static braid.simulation.HandProducer.to;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.ReadOptions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One batch of a Kafka producer that is not idempotent must not take its others along. */
+final class PlainProducersTest extends Story {
+    private HandProducer producer;
+
+    @BeforeEach
+    void start() {
+        start(6, 2, 20, 1);
+        world.await(cluster.operator.admin().createPinnedTable("events", 2));
+        producer = new HandProducer(cluster, "", leaderOf(0).id());
+    }
+
+    @Test
+    void withoutAcksTheWritesBehindARefusedOneAreSaved() {
+        for (String value : List.of("before", "x".repeat(1_500_000), "behind")) {
+            var unused = producer.send(0, to("events", 0, plain(record(1, "key", value))));
+        }
+        pass(3);
+
+        assertThat(valuesOf("events")).containsExactly("before", "behind");
+        assertThat(sum(node -> node.node().context().counters().droppedProducers().anyInTheLastHour() ? 1 : 0)).isOne();
+    }
+
+    @Test
+    void aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers() {
+        world.await(producer.send(to("events", 1, plain(record(1, "key", "before")))));
+        List<SimNode> down = List.of(leaderOf(1), followerOf(1));
+        down.forEach(node -> node.host.crash());
+        pass(5);
+
+        var stuck = producer.send(to("events", 1, plain(record(1, "key", "stuck"))));
+        var healthy = producer.send(to("events", 0, plain(record(1, "key", "healthy"))));
+
+        assertThat(world.await(healthy).errorCode()).isZero();
+        assertThat(world.await(stuck).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        var divided = producer.send(to("orders", 0, plain(record(1, keyIn(0), "half"), record(1, keyIn(1), "half"))));
+        assertThat(world.await(divided).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        down.forEach(SimNode::restart);
+        awaitHealth();
+        pass(5);
+        assertThat(valuesOf("events")).containsExactly("before", "healthy");
+        assertThat(valuesOf("orders")).isEmpty();
+    }
+
+    /** sarama puts up to a megabyte for each partition into one request. */
+    @Test
+    void aRequestOfManyFullBatchesIsSaved() {
+        world.await(cluster.operator.admin().createPinnedTable("wide", 12));
+        var batches = IntStream.range(0, 12)
+                .mapToObj(partition -> new PartitionProduceData()
+                        .setIndex(partition)
+                        .setRecords(plain(record(1, "key", "x".repeat(900_000)))))
+                .toList();
+
+        world.await(producer.send(new TopicProduceData().setName("wide").setPartitionData(batches)));
+
+        assertThat(valuesOf("wide").size()).isEqualTo(12);
+    }
+
+    private List<String> valuesOf(String table) {
+        return read(ReadOptions.feed(table).untilNow()).stream().map(Change::valueText).toList();
+    }
+}
