@@ -88,6 +88,7 @@ final class LeaderRounds {
     }
 
     void answer(Link proxy, Ack ack) {
+        owedParts.onAnswer(ack);
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }

@@ -1,18 +1,17 @@
 package braid.shard;
 
-import java.util.ArrayList;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.BraidException;
-import braid.model.PartitionIds;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a shard's leader commit changes in one entry with {@link ProducerMarks}. They wait at the node's {@link WriteGate}

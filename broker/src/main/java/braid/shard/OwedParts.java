@@ -6,6 +6,7 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.protocol.Deadlines;
+import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
 import braid.wire.MalformedException;
@@ -28,19 +29,28 @@ public final class OwedParts {
     private static final long ABANDONED_MICROS = 3_000_000;
 
     private static final class Part {
-        final Batch batch;
+        final long session;
+        final long number;
         final long since;
         long lastSeen;
+
+        /** Null while the shard has refused every copy unread. */
+        @Nullable
+        Batch batch;
 
         @Nullable
         Set<Integer> tables;
 
-        Part(Batch batch, long since) {
-            this.batch = batch;
+        Part(long session, long number, long since) {
+            this.session = session;
+            this.number = number;
             this.since = since;
         }
 
-        boolean sharesATableWith(Batch other) {
+        boolean mayShareATableWith(Batch other) {
+            if (batch == null) {
+                return true;
+            }
             tables = tables != null ? tables : tablesOf(batch);
             return !Collections.disjoint(tables, tablesOf(other));
         }
@@ -58,8 +68,8 @@ public final class OwedParts {
     }
 
     public static OwedParts of(Shards shards) {
- return shards.leading.owedParts;
- }
+        return shards.leading.owedParts;
+    }
 
     /** Says whether a shard's new leader is still asking the intakes for their parts. */
     public void setFetching(int shard, boolean isFetching) {
@@ -70,25 +80,39 @@ public final class OwedParts {
         }
     }
 
-    /** To be called for each batch, before anything can refuse it. */
-    void onArrival(Batch batch) {
-        if (!Batch.isPermanent(batch.session())) {
+    void onAnswer(Ack ack) {
+        if (!Batch.isPermanent(ack.session())) {
             return;
         }
+        if (ack.failure() != null) {
+            note(ack.shard(), ack.session(), ack.number(), null);
+        } else if (byShard.containsKey(ack.shard())) {
+            byShard.get(ack.shard())
+                    .computeIfPresent(ack.session(), (session, part) -> part.number > ack.number() ? part : null);
+        }
+    }
+
+    private void note(int shard, long session, long number, @Nullable Batch batch) {
         if (byShard.isEmpty()) {
             loop.schedule(ABANDONED_MICROS, this::sweep);
         }
-        Map<Long, Part> parts = byShard.computeIfAbsent(batch.shard(), shard -> new LinkedHashMap<>());
-        Part part = parts.get(batch.session());
-        if (part == null || part.batch.number() < batch.number() || isAbandoned(part)) {
-            part = new Part(batch, loop.nowMicros());
-            parts.put(batch.session(), part);
+        Map<Long, Part> parts = byShard.computeIfAbsent(shard, absent -> new LinkedHashMap<>());
+        Part part = parts.get(session);
+        if (part == null || part.number < number || isAbandoned(part)) {
+            part = new Part(session, number, loop.nowMicros());
+            parts.put(session, part);
         }
         part.lastSeen = loop.nowMicros();
+        if (batch != null && number == part.number) {
+            part.batch = batch;
+        }
     }
 
     /** Throws if a batch must wait for an older part. */
-    void requireNoneBefore(Shard shard, Batch batch) {
+    void admit(Shard shard, Batch batch) {
+        if (Batch.isPermanent(batch.session())) {
+            note(batch.shard(), batch.session(), batch.number(), batch);
+        }
         if (fetching.contains(shard.id())) {
             throw mustWait(shard);
         }
@@ -100,9 +124,9 @@ public final class OwedParts {
         long overdue = (own != null ? own.since : loop.nowMicros()) - Deadlines.LIFE_MICROS;
         for (Part part : parts.values()) {
             if (part.since < overdue
-                    && shard.sessions().lastNumberOf(part.batch.session()) < part.batch.number()
+                    && shard.sessions().lastNumberOf(part.session) < part.number
                     && !isAbandoned(part)
-                    && part.sharesATableWith(batch)) {
+                    && part.mayShareATableWith(batch)) {
                 throw mustWait(shard);
             }
         }
@@ -122,7 +146,9 @@ public final class OwedParts {
 
     private static BraidException mustWait(Shard shard) {
         return new BraidException(
-                ErrorCode.BUSY, "Shard " + shard.id() + " first saves the writes that Kafka producers have under way.", 5);
+                ErrorCode.BUSY,
+                "Shard " + shard.id() + " first saves the writes that Kafka producers have under way.",
+                5);
     }
 
     /** A malformed batch is refused later. */

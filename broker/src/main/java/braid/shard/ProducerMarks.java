@@ -1,9 +1,8 @@
 package braid.shard;
 
-import braid.model.Stamps;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
+import braid.model.Stamps;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.wire.Records;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a block says of the Kafka producers whose changes it holds. It takes effect in the same entry as those changes, so

@@ -103,8 +103,7 @@ final class Proposer {
                     Ack.refusing(batch, LeaderStopwatch.tooLate(batch.shard())).at(now));
             return;
         }
-        leading.owedParts.onArrival(batch);
-        leading.owedParts.requireNoneBefore(shard, batch);
+        leading.owedParts.admit(shard, batch);
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
         leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
     }

@@ -1,23 +1,23 @@
 package braid.topic;
 
 import braid.host.Loop;
-import braid.shard.OwedParts;
-import braid.protocol.WriteProtocol.Batch;
-import braid.topic.TopicProtocol.Backlog;
-import braid.shard.Registers.Register;
-import java.util.ArrayList;
-import java.util.Comparator;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Append;
+import braid.shard.OwedParts;
 import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.topic.TopicProtocol.Backlog;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -119,7 +119,8 @@ final class ColdStart {
 
     private void ask(int intake, CompletableFuture<Backlog> backlog) {
         if (!backlog.isDone() && !isOver()) {
-            var request = new ReadBacklog(intake, shard.id(), context.catalog().recoveries().size());
+            var request = new ReadBacklog(
+                    intake, shard.id(), context.catalog().recoveries().size());
             Futures.whenDone(
                     context.loop(),
                     context.leaders().callOnce(request),
@@ -144,10 +145,11 @@ final class ColdStart {
         parts.sort(Comparator.comparingLong(Dated::stamp));
         List<CompletableFuture<Long>> entries = new ArrayList<>();
         parts.forEach(each -> entries.add(shard.submit(new Append(List.of(each.part)))));
-        return Futures.all(entries).thenCompose(saved -> Futures.all(senders.stream()
-                .filter(this::isCold)
-                .map(sender -> shard.update(List.of(new Put(sender.key(), Put.ANY, Bytes.EMPTY))))
-                .toList()));
+        return Futures.all(entries)
+                .thenCompose(saved -> Futures.all(senders.stream()
+                        .filter(this::isCold)
+                        .map(sender -> shard.update(List.of(new Put(sender.key(), Put.ANY, Bytes.EMPTY))))
+                        .toList()));
     }
 
     private boolean isOver() {

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

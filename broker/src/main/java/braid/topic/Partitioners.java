@@ -35,7 +35,9 @@ final class Partitioners {
     private Partitioners() {}
 
     static void serve(NodeContext context, Shards shards) {
-        shards.serve(NotePartitioner.class, (shard, note) -> note(shard, note, context.catalog().retentionMillis()));
+        shards.serve(
+                NotePartitioner.class,
+                (shard, note) -> note(shard, note, context.catalog().retentionMillis()));
         context.dispatcher().serve(ProposePartitioner.class, (link, proposal) -> {
             Feed feed = context.catalog().tables().get(proposal.table());
             if (feed == null) {

@@ -1,11 +1,5 @@
 package braid.topic;
 
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import braid.shard.MarkedWrites.Admission;
 import static braid.protocol.KafkaProtocol.PRODUCE_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +18,7 @@ import braid.protocol.LeaderTime;
 import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
 import braid.shard.MarkedWrites;
+import braid.shard.MarkedWrites.Admission;
 import braid.shard.ProducerMarks;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
@@ -32,7 +27,12 @@ import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -124,11 +124,14 @@ final class PinnedIntake {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + shard.id() + " is behind with its writes.");
         }
         Map<Integer, Integer> bytesByTable = new TreeMap<>();
-        batches.forEach(batch -> bytesByTable.merge(batch.table(), batch.changes().length(), Integer::sum));
-        List<Writer> writers = bytesByTable.keySet().stream().map(table -> new Writer(token, table)).toList();
+        batches.forEach(
+                batch -> bytesByTable.merge(batch.table(), batch.changes().length(), Integer::sum));
+        List<Writer> writers = bytesByTable.keySet().stream()
+                .map(table -> new Writer(token, table))
+                .toList();
         Admission admission = writes.admit(token, bytesByTable, this::advanceSoon);
-        Submission submission =
-                new Submission(batches, writers, admission, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+        Submission submission = new Submission(
+                batches, writers, admission, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
         waiting.add(submission);
         waitingBytes += bytes;
         advanceSoon();
@@ -249,7 +252,8 @@ final class PinnedIntake {
         all.addAll(takeAll());
         if (why.code() == ErrorCode.TIMED_OUT) {
             // Frontends send these again in their order.
-            all.forEach(each -> each.answer.complete(Produced.late(shard.tenure().now())));
+            all.forEach(
+                    each -> each.answer.complete(Produced.late(shard.tenure().now())));
             return;
         }
         BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);

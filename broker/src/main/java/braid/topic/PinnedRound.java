@@ -62,7 +62,8 @@ final class PinnedRound {
             }
             return outcomeOfSaved(key, batch);
         } catch (BraidException refusal) {
-            long offset = refusal.code() == ErrorCode.ALREADY_EXISTS ? storedOffsetOf(key, batch, false) : Outcome.NO_OFFSET;
+            long offset =
+                    refusal.code() == ErrorCode.ALREADY_EXISTS ? storedOffsetOf(key, batch, false) : Outcome.NO_OFFSET;
             return () -> new Outcome(offset == Outcome.NO_OFFSET ? Failure.of(refusal) : null, offset);
         }
     }
@@ -71,7 +72,7 @@ final class PinnedRound {
     private long storedOffsetOf(String key, ProducerBatch batch, boolean isRecent) {
         return ProducerMarks.offsetsIn(shard.registers(), key).stream()
                 .filter(earlier -> earlier.number() == batch.sequence())
-.filter(earlier -> isRecent || earlier.generation() == batch.epoch() + 1)
+                .filter(earlier -> isRecent || earlier.generation() == batch.epoch() + 1)
                 .mapToLong(BatchOffset::offset)
                 .max()
                 .orElse(Outcome.NO_OFFSET);
@@ -113,7 +114,13 @@ final class PinnedRound {
     }
 
     private void add(ProducerBatch batch, String key, long base) {
-        starts.add(new BatchStart(key, batch.sequence(), count, base, batch.epoch() + 1, batch.connection().shortId()));
+        starts.add(new BatchStart(
+                key,
+                batch.sequence(),
+                count,
+                base,
+                batch.epoch() + 1,
+                batch.connection().shortId()));
         added.computeIfAbsent(key, absent -> new ArrayList<>()).add(batch.sequence());
         count += batch.count();
         long partition = PartitionIds.of(batch.table(), batch.stream());

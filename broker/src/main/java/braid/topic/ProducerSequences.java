@@ -1,7 +1,5 @@
 package braid.topic;
 
-import braid.protocol.ProducerConnection.Answered;
-import braid.protocol.ProducerConnection.Client;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -9,6 +7,8 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection.Answered;
+import braid.protocol.ProducerConnection.Client;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -78,7 +78,7 @@ final class ProducerSequences {
             int reuses,
             @Nullable Doubt storedDoubt,
             @Nullable ReusedSequences storedUnanswered,
- int skipped) {
+            int skipped) {
         Mark(
                 long producer,
                 int epoch,
@@ -100,7 +100,8 @@ final class ProducerSequences {
                     traces,
                     0,
                     doubt.batches() > 0 ? doubt : null,
-null, 0);
+                    null,
+                    0);
         }
 
         Mark withReuses(int count, ReusedSequences unanswered, int nowSkipped) {
@@ -116,7 +117,8 @@ null, 0);
                     stored,
                     count,
                     storedDoubt,
-                    unanswered.isEmpty() ? null : unanswered, nowSkipped);
+                    unanswered.isEmpty() ? null : unanswered,
+                    nowSkipped);
         }
 
         ReusedSequences unanswered(long now) {
@@ -325,7 +327,8 @@ null, 0);
         RecordFingerprints traces = tracesOf(key);
         RecordFingerprints rest = traces.afterRecognising(batch);
         if (rest == null && traces.mayHaveDropped(batch, now)) {
-            rest = traces.afterRefusing(batch, RECENT_BATCHES * context.catalog().nodes());
+            rest = traces.afterRefusing(
+                    batch, RECENT_BATCHES * context.catalog().nodes());
         }
         if (rest != null) {
             throw fence(key, batch, rest, Math.max(mark.fences, 1), mark.doubt(), now);
@@ -348,7 +351,7 @@ null, 0);
             throw fenced();
         }
         if (!batch.connection().answered().hasRefused(batch.epoch(), batch.sequence())
- || Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
+                || Arrays.stream(mark.recent).noneMatch(refused -> refused >>> 32 == print >>> 32)) {
             throw fence(key, batch, mark.fences, mark.doubt(), now);
         }
     }
@@ -417,7 +420,9 @@ null, 0);
 
     /** Its own timestamps tell a batch beyond the fifth from a new one. */
     private BraidException fenceForgotten(String key, ProducerBatch batch, long now) {
-        Doubt doubt = batch.connection().spansNodes() ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true) : Doubt.NONE;
+        Doubt doubt = batch.connection().spansNodes()
+                ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true)
+                : Doubt.NONE;
         return fenceBlindly(key, batch, RECENT_BATCHES, doubt, now);
     }
 

@@ -88,7 +88,12 @@ record RecordFingerprints(
      */
     record Refusal(int epoch, int sequence, int trace, int piece, int first) {
         Refusal(ProducerBatch batch, int trace, int piece) {
-            this(batch.epoch(), batch.sequence(), trace, piece, firstOf(batch).encoded().checksum());
+            this(
+                    batch.epoch(),
+                    batch.sequence(),
+                    trace,
+                    piece,
+                    firstOf(batch).encoded().checksum());
         }
     }
 
@@ -233,7 +238,8 @@ record RecordFingerprints(
     }
 
     private List<Span> allSpans() {
-        List<Span> all = new ArrayList<>(Collections.nCopies(earlier.length + own.length - spans.size(), Span.whole(0)));
+        List<Span> all =
+                new ArrayList<>(Collections.nCopies(earlier.length + own.length - spans.size(), Span.whole(0)));
         all.addAll(spans);
         return all;
     }
@@ -261,7 +267,10 @@ record RecordFingerprints(
     }
 
     private static int[] allBut(int[] all, int place) {
-        return IntStream.range(0, all.length).filter(i -> i != place).map(i -> all[i]).toArray();
+        return IntStream.range(0, all.length)
+                .filter(i -> i != place)
+                .map(i -> all[i])
+                .toArray();
     }
 
     private static int[] lastOf(int[] first, int[] second, int most) {

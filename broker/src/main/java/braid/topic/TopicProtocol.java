@@ -1,10 +1,10 @@
 package braid.topic;
 
-import braid.protocol.KafkaChecks.Partitioner;
-import braid.protocol.KafkaChecks.PartitionerInUse;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.Partitioner;
+import braid.protocol.KafkaChecks.PartitionerInUse;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
@@ -51,11 +51,13 @@ public final class TopicProtocol implements Vocabulary.Protocol {
             int shard,
             boolean pinned,
             List<ProducerBatch> batches,
-            @Nullable LeaderTime deadline, String token) implements ToShard<Produced> {}
+            @Nullable LeaderTime deadline,
+            String token) implements ToShard<Produced> {}
 
     /** Passes on a frontend's proposal for the table of this identity. */
     @Tag(673)
-    public record NotePartitioner(int shard, long table, Partitioner partitioner) implements ToShard<PartitionerInUse> {}
+    public record NotePartitioner(int shard, long table, Partitioner partitioner)
+            implements ToShard<PartitionerInUse> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.shard.OwedParts;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -22,6 +21,7 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.proxy.Proxy;
 import braid.shard.MarkedWrites;
+import braid.shard.OwedParts;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.FindTimestamp;
@@ -47,7 +47,7 @@ public final class TopicService implements Shards.Observer {
     private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
     private TopicService(NodeContext context, Proxy proxy, OwedParts owedParts) {
- this.owedParts = owedParts;
+        this.owedParts = owedParts;
         this.context = context;
         this.proxy = proxy;
         this.newProducers = new NewProducers(context);
@@ -59,12 +59,16 @@ public final class TopicService implements Shards.Observer {
         shards.serve(
                 Submit.class,
                 (shard, submit) -> submit.pinned()
-                        ? topics.pinnedIntakeOf(shards, shard).submit(submit.batches(), submit.token(), submit.deadline())
+                        ? topics.pinnedIntakeOf(shards, shard)
+                                .submit(submit.batches(), submit.token(), submit.deadline())
                         : topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
                 ReadBacklog.class,
-(shard, read) -> shard.closeForRecord()
- .thenApplyAsync(present -> topics.intakeOf(shards.led(read.shard())).backlogFor(read.target(), read.recoveries()), context.loop()));
+                (shard, read) -> shard.closeForRecord()
+                        .thenApplyAsync(
+                                present -> topics.intakeOf(shards.led(read.shard()))
+                                        .backlogFor(read.target(), read.recoveries()),
+                                context.loop()));
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);
         proxy.onOwnAnswer(topics::onAnswer);
@@ -153,6 +157,8 @@ public final class TopicService implements Shards.Observer {
         if (shard < 0 || shard >= shards) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no intake " + request.intake() + ".");
         }
-        return context.leaders().call(new Submit((int) shard, request.pinned(), request.batches(), request.deadline(), request.token()));
+        return context.leaders()
+                .call(new Submit(
+                        (int) shard, request.pinned(), request.batches(), request.deadline(), request.token()));
     }
 }

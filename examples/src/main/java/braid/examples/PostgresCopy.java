@@ -46,7 +46,9 @@ public final class PostgresCopy {
                 value = CASE WHEN is_older THEN r.value ELSE excluded.value END,
                 partition = CASE WHEN is_older THEN r.partition ELSE excluded.partition END,
                 stamp = CASE WHEN is_older THEN r.stamp ELSE excluded.stamp END
-            """.replace("is_older", "excluded.partition <> r.partition AND (excluded.stamp, excluded.partition) < (r.stamp, r.partition)");
+            """.replace(
+                    "is_older",
+                    "excluded.partition <> r.partition AND (excluded.stamp, excluded.partition) < (r.stamp, r.partition)");
 
     private PostgresCopy() {}
 
@@ -118,8 +120,8 @@ public final class PostgresCopy {
                 apply.setString(1, change.table());
                 apply.setBytes(2, change.key().copy());
                 apply.setBytes(3, value == null ? null : value.copy());
-apply.setInt(4, change.partition());
-apply.setLong(5, change.stamp());
+                apply.setInt(4, change.partition());
+                apply.setLong(5, change.stamp());
                 apply.addBatch();
             }
             apply.executeBatch();

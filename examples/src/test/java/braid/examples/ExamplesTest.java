@@ -1,21 +1,20 @@
 package braid.examples;
 
-import braid.model.Cursor;
-import braid.model.Position;
-import java.time.Instant;
-import braid.client.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import braid.model.Cursor;
 import braid.model.Limits;
+import braid.model.Position;
 import braid.wire.Bytes;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -191,17 +191,29 @@ class ExamplesTest {
             PostgresCopy.prepare(database);
 
             PostgresCopy.apply(List.of(change(1, 20, "paid"), change(0, 10, "placed")), database);
-            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'paid'")).isOne();
+            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'paid'"))
+                    .isOne();
 
             PostgresCopy.apply(List.of(change(0, 30, "shipped")), database);
-            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'shipped'")).isOne();
+            assertThat(count(database, "SELECT count(*) FROM braid_rows WHERE value = 'shipped'"))
+                    .isOne();
         }
     }
 
     private static Change change(int partition, long stamp, String value) {
         Cursor cursor = new Cursor(1, partition, Position.endOf(stamp), 0);
         return new Change(
-                "orders", partition, 1, stamp, Bytes.utf8("key"), Bytes.utf8(value), List.of(), cursor, true, null, Instant.EPOCH);
+                "orders",
+                partition,
+                1,
+                stamp,
+                Bytes.utf8("key"),
+                Bytes.utf8(value),
+                List.of(),
+                cursor,
+                true,
+                null,
+                Instant.EPOCH);
     }
 
     private void startPostgres(Path folder) throws Exception {

@@ -184,7 +184,8 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             int intake,
             boolean pinned,
             List<ProducerBatch> batches,
-            @Nullable LeaderTime deadline, String token) implements Request<Produced> {
+            @Nullable LeaderTime deadline,
+            String token) implements Request<Produced> {
         public Produce(int section, List<ProducerBatch> batches) {
             this(section, false, batches, null, "");
         }
@@ -208,7 +209,16 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             long identity,
             ProducerConnection connection) {
         public ProducerBatch(int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
-            this(table, stream, producer, epoch, sequence, count, changes, 0, new ProducerConnection(0, ProducerConnection.Client.LIBRDKAFKA));
+            this(
+                    table,
+                    stream,
+                    producer,
+                    epoch,
+                    sequence,
+                    count,
+                    changes,
+                    0,
+                    new ProducerConnection(0, ProducerConnection.Client.LIBRDKAFKA));
         }
 
         /** Returns the room that such a batch takes in an intake, which adds partition ids and a producer's mark. */

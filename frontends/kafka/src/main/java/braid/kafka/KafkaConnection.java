@@ -154,7 +154,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions"))
                 .chargedTo(channel);
-        this.frames = new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.limit() / 3)));
+        this.frames =
+                new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.limit() / 3)));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()
@@ -251,8 +252,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** A producer that is hung up on writes on elsewhere, so what it has sent here must first be past saving. */
     private void hangUp(String why, Runnable close) {
         if (leftovers.mustBeSaved() && !countedAsDropped.getAndSet(true)) {
- reportLoss(why);
- }
+            reportLoss(why);
+        }
         if (!channel.isOpen()) {
             return;
         }

@@ -1,15 +1,11 @@
 package braid.kafka;
 
-import java.util.EnumSet;
-import java.util.Set;
-import braid.protocol.ProducerConnection;
-import braid.protocol.ProducerConnection.Client;
-import braid.kafka.SentAnswers.Asked;
-import braid.kafka.SentAnswers.Place;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.Decoder.Decoded;
 import braid.kafka.KeyOrder.Sent;
+import braid.kafka.SentAnswers.Asked;
+import braid.kafka.SentAnswers.Place;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -17,10 +13,14 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Client;
 import braid.server.Assurance;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,7 +54,11 @@ final class Produce {
 
     /** To hang up on a producer with acks=0 for these would mend nothing, and lose the writes behind the refused one. */
     private static final Set<ErrorCode> CONCERN_ONE_BATCH = EnumSet.of(
-            ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE, ErrorCode.FORBIDDEN, ErrorCode.DISK_FULL, ErrorCode.CONFLICT);
+            ErrorCode.INVALID_ARGUMENT,
+            ErrorCode.TOO_LARGE,
+            ErrorCode.FORBIDDEN,
+            ErrorCode.DISK_FULL,
+            ErrorCode.CONFLICT);
 
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
@@ -132,7 +136,8 @@ final class Produce {
                 previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
                         .thenCompose(feed -> saveInTurn(
                                 feed,
-                                data, answer,
+                                data,
+                                answer,
                                 assurance,
                                 saved -> outcomes.add(KafkaErrors.orElse(
                                         saved.thenAccept(offset -> acknowledge(feed, answer, offset)), refuse)))),
@@ -140,7 +145,11 @@ final class Produce {
     }
 
     private CompletableFuture<Void> saveInTurn(
-            Feed table, PartitionProduceData data, PartitionProduceResponse answer, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+            Feed table,
+            PartitionProduceData data,
+            PartitionProduceResponse answer,
+            Assurance assurance,
+            Consumer<CompletableFuture<Long>> onStarted) {
         if (!table.isTable()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -163,7 +172,11 @@ final class Produce {
 
     /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
     private @Nullable CompletableFuture<?> trySave(
-            Feed table, PartitionProduceData data, PartitionProduceResponse answer, Assurance assurance, Consumer<CompletableFuture<Long>> onStarted) {
+            Feed table,
+            PartitionProduceData data,
+            PartitionProduceResponse answer,
+            Assurance assurance,
+            Consumer<CompletableFuture<Long>> onStarted) {
         Broker broker = call.broker();
         if (call.request().acks() != 0 && call.connection().hasClientLeft()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
@@ -203,7 +216,9 @@ final class Produce {
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
         try {
-            return isPinned(table) ? call.broker().keyPlacement.admit(call, table, sent.partition(), decoded.changes()) : call.broker().keyOrder.admit(sent, decoded.changes());
+            return isPinned(table)
+                    ? call.broker().keyPlacement.admit(call, table, sent.partition(), decoded.changes())
+                    : call.broker().keyOrder.admit(sent, decoded.changes());
         } catch (BraidException disorder) {
             if (call.request().acks() != 0) {
                 throw disorder;
@@ -223,13 +238,20 @@ final class Produce {
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 
-    private CompletableFuture<Long> save(Feed table, PartitionProduceResponse answer, Decoded decoded, Assurance assurance) {
+    private CompletableFuture<Long> save(
+            Feed table, PartitionProduceResponse answer, Decoded decoded, Assurance assurance) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
             return call.connection()
                     .writes
-                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000, call.request().acks() != 0);
+                    .write(
+                            call.caller(),
+                            table,
+                            decoded.changes(),
+                            assurance,
+                            patienceMillis * 1000,
+                            call.request().acks() != 0);
         }
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
@@ -249,7 +271,10 @@ final class Produce {
                                 decoded.count(),
                                 decoded.changes(),
                                 table.identity(),
-new ProducerConnection(call.connection().id, client, call.connection().answers.before(asked))))
+                                new ProducerConnection(
+                                        call.connection().id,
+                                        client,
+                                        call.connection().answers.before(asked))))
                 .whenComplete((offset, failure) -> {
                     if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
                         asked.refusal = refusal.code();

@@ -1,18 +1,18 @@
 package braid.kafka;
 
-import braid.model.BraidException;
-import braid.model.ErrorCode;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.KafkaChecks.CheckRoom;
 import braid.protocol.KafkaChecks.Room;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Knows which shards have room for writes, and a leader. It asks those that have not just taken one. */

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import braid.protocol.KafkaProtocol.Outcome;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -9,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.Table;
+import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
 import braid.server.Parts;
@@ -48,13 +48,18 @@ final class WriteQueue {
     /**
      * A producer's batch.
      *
-     * @param patientUntil the loop's time by which the producer should be answered
+     * @param patienceMicros within which the producer should be answered, or 0 if it has named no timeout
      * @param isAwaited false with acks=0, when nobody would send it again
      */
-    private record Turn(long number, int table, boolean isDivided, long patientUntil, boolean isAwaited) {
+    private record Turn(
+            long number, int table, boolean isDivided, long begunAt, long patienceMicros, boolean isAwaited) {
         /** Returns until when its parts are tried again on full disks. */
         long waitsUntil() {
-            return isDivided ? patientUntil : Long.MIN_VALUE;
+            return isDivided ? begunAt + patienceMicros : Long.MIN_VALUE;
+        }
+
+        boolean isOverdueAt(long now) {
+            return patienceMicros > 0 && now - begunAt >= patienceMicros;
         }
     }
 
@@ -87,11 +92,12 @@ final class WriteQueue {
     }
 
     /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
-    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean isAwaited) {
+    CompletableFuture<Long> write(
+            Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean isAwaited) {
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
-        Turn turn = new Turn(++turns, table.id(), isDivided, loop.nowMicros() + patienceMicros, isAwaited);
+        Turn turn = new Turn(++turns, table.id(), isDivided, loop.nowMicros(), patienceMicros, isAwaited);
         List<CompletableFuture<Long>> writes = new ArrayList<>();
         busy = true;
         return caller.rooms
@@ -102,7 +108,7 @@ final class WriteQueue {
                     giveTurnsSoon();
                 })
                 .thenCompose(all -> outcomeOf(writes))
-.thenRun(() -> lastSavedTurn = Math.max(lastSavedTurn, turn.number))
+                .thenRun(() -> lastSavedTurn = Math.max(lastSavedTurn, turn.number))
                 .thenCompose(saved -> assurance.confirm())
                 .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
@@ -168,32 +174,34 @@ final class WriteQueue {
             pieces.add(queue.remove());
         }
         WriteScope scope = errand.part();
-        long waitsUntil = pieces.stream().mapToLong(piece -> piece.turn.waitsUntil()).max().orElseThrow();
+        long waitsUntil = pieces.stream()
+                .mapToLong(piece -> piece.turn.waitsUntil())
+                .max()
+                .orElseThrow();
         CompletableFuture<Ack> saved = save(caller, scope, batch, waitsUntil);
         if (pieces.stream().allMatch(piece -> piece.turn.isAwaited)) {
             watch(caller, scope, pieces.get(0), saved);
         }
-        var unused = saved
-                .whenCompleteAsync(
-                        (ack, failure) -> {
-                            unsavedBytes -= batch.bytes();
-                            // What was to follow a withdrawn batch must not pass its retry.
-                            while (failure != null && scope.whyWithdrawn() != null && !queue.isEmpty()) {
-                                unsavedBytes -= queue.element().part.bytes();
-                                pieces.add(queue.remove());
-                            }
-                            giveTurnsSoon();
-                            sendNext(caller, shard, queue);
-                            for (int i = 0; i < pieces.size(); i++) {
-                                Piece piece = pieces.get(i);
-                                if (failure == null) {
-                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
-                                } else {
-                                    piece.saved.completeExceptionally(failure);
-                                }
-                            }
-                        },
-                        loop);
+        var unused = saved.whenCompleteAsync(
+                (ack, failure) -> {
+                    unsavedBytes -= batch.bytes();
+                    // What was to follow a withdrawn batch must not pass its retry.
+                    while (failure != null && scope.whyWithdrawn() != null && !queue.isEmpty()) {
+                        unsavedBytes -= queue.element().part.bytes();
+                        pieces.add(queue.remove());
+                    }
+                    giveTurnsSoon();
+                    sendNext(caller, shard, queue);
+                    for (int i = 0; i < pieces.size(); i++) {
+                        Piece piece = pieces.get(i);
+                        if (failure == null) {
+                            piece.saved.complete(offsetOf(ack, starts.get(i)));
+                        } else {
+                            piece.saved.completeExceptionally(failure);
+                        }
+                    }
+                },
+                loop);
     }
 
     /** A shard can know that a repeat is saved, and no longer where. */
@@ -203,13 +211,16 @@ final class WriteQueue {
 
     private void watch(Caller caller, WriteScope scope, Piece first, CompletableFuture<Ack> saved) {
         Loop.Timer timer = loop.schedule(PROBE_AFTER_MICROS, () -> {
-            var unused = caller.rooms.isSilent(first.turn.table, first.part.shard()).thenAccept(isSilent -> {
-                if (isSilent && (lastSavedTurn > first.turn.number || loop.nowMicros() >= first.turn.patientUntil)) {
-                    scope.withdraw(ShardSpace.silent(first.part.shard()));
-                } else {
-                    watch(caller, scope, first, saved);
-                }
-            });
+            var unused = caller.rooms
+                    .isSilent(first.turn.table, first.part.shard())
+                    .thenAccept(isSilent -> {
+                        if (isSilent
+                                && (lastSavedTurn > first.turn.number || first.turn.isOverdueAt(loop.nowMicros()))) {
+                            scope.withdraw(ShardSpace.silent(first.part.shard()));
+                        } else {
+                            watch(caller, scope, first, saved);
+                        }
+                    });
         });
         var unused = saved.whenComplete((ack, failure) -> timer.cancel());
     }
@@ -218,10 +229,11 @@ final class WriteQueue {
         return caller.sessions
                 .save(scope, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
-                                && loop.nowMicros() < waitsUntil
-                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, scope, batch, waitsUntil))
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL) && loop.nowMicros() < waitsUntil
+                                ? Broker.pause(loop, ROOM_PAUSE_MICROS)
+                                        .thenCompose(later -> save(caller, scope, batch, waitsUntil))
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static boolean foundNoRoom(CompletableFuture<Long> write) {

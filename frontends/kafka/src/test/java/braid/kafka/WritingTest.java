@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +27,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -146,7 +146,11 @@ class WritingTest extends ClusterFixture {
             assertThat(wire.produce("passed", Wire.batch(producer, 0, 0, "other")))
                     .as("from a client that may give a number to other records")
                     .isEqualTo(Errors.INVALID_RECORD);
-            wire.call(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java").setClientSoftwareVersion("4"), 3);
+            wire.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("apache-kafka-java")
+                            .setClientSoftwareVersion("4"),
+                    3);
             assertThat(wire.produce("passed", Wire.batch(producer, 0, 20, "a")))
                     .isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
             assertThat(wire.produce("passed", Wire.batch(producer, 0, 40, "b"))).isEqualTo(Errors.INVALID_RECORD);

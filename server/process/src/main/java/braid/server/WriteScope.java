@@ -44,7 +44,8 @@ public final class WriteScope {
 
     /** Returns why nothing more may be sent, or null. A node that sends its clients away ends every errand. */
     public @Nullable BraidException whyWithdrawn() {
-        BraidException why = whole != null ? whole.whyWithdrawn() : context.trouble().orElse(null);
+        BraidException why =
+                whole != null ? whole.whyWithdrawn() : context.trouble().orElse(null);
         return why != null ? withdraw(why) : withdrawn;
     }
 
@@ -57,17 +58,17 @@ public final class WriteScope {
 
     /** Notes a copy that a leader may take until this time of the loop. */
     public void onSent(long validUntil) {
-if (whole != null) {
-whole.onSent(validUntil);
-}
+        if (whole != null) {
+            whole.onSent(validUntil);
+        }
         unanswered++;
         lapseAt = Math.max(lapseAt, validUntil);
     }
 
     public void onAnswered() {
-if (whole != null) {
-whole.onAnswered();
-}
+        if (whole != null) {
+            whole.onAnswered();
+        }
         if (--unanswered == 0) {
             List.copyOf(awaitingAnswers).forEach(each -> each.complete(null));
         }

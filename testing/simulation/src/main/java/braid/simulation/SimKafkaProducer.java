@@ -1,9 +1,9 @@
 package braid.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
+import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
 import braid.model.Table;
@@ -294,7 +294,7 @@ final class SimKafkaProducer {
             batch.awaitingAnswer = true;
             Futures.whenDone(host.loop(), produce(batch), error -> onAnswer(batch, error), refusal -> {
                 if (idempotent) {
-host.loop().schedule(BACKOFF_MICROS, () -> retry(batch));
+                    host.loop().schedule(BACKOFF_MICROS, () -> retry(batch));
                 } else {
                     if (SimKafkaClient.hasLapsed(refusal)) {
                         batch.writes.forEach(cluster.history::lapsed);
@@ -325,7 +325,11 @@ host.loop().schedule(BACKOFF_MICROS, () -> retry(batch));
             var request = new ProduceRequestData().setAcks((short) -1);
             request.topicData()
                     .add(new TopicProduceData().setName(name.table.name()).setPartitionData(List.of(data)));
-            return client.call(idempotent && library.pipelines() ? client.anyNode() : node, request, 9, ProduceResponseData.class)
+            return client.call(
+                            idempotent && library.pipelines() ? client.anyNode() : node,
+                            request,
+                            9,
+                            ProduceResponseData.class)
                     .thenApply(reply -> {
                         var answer = reply.responses()
                                 .iterator()
@@ -355,8 +359,8 @@ host.loop().schedule(BACKOFF_MICROS, () -> retry(batch));
                 return;
             }
             if (library == Library.SARAMA) {
- return;
- }
+                return;
+            }
             highestEpoch++;
             draining = idempotent && library == Library.LIBRDKAFKA;
             if (!draining) {

@@ -32,7 +32,8 @@ final class HandProducer {
     }
 
     static SimpleRecord record(long timestamp, String key, String value) {
-        return new SimpleRecord(timestamp, Bytes.utf8(key).copy(), Bytes.utf8(value).copy());
+        return new SimpleRecord(
+                timestamp, Bytes.utf8(key).copy(), Bytes.utf8(value).copy());
     }
 
     /** Leaves its connection, so that the cluster cannot know which answers have arrived. */

@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.protocol.ProducerConnection;
-import braid.protocol.ProducerConnection.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -17,6 +15,8 @@ import braid.model.Table;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Client;
 import braid.protocol.WriteProtocol;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
@@ -687,7 +687,7 @@ class KafkaProducersTest {
                 batch.count(),
                 batch.changes(),
                 0,
-new ProducerConnection(connection, fromJava ? Client.JAVA : Client.LIBRDKAFKA));
+                new ProducerConnection(connection, fromJava ? Client.JAVA : Client.LIBRDKAFKA));
     }
 
     private String keyIn(int shard) {

@@ -23,8 +23,7 @@ final class LateKafkaWritesTest extends Story {
         start(6, 2, 20, 1);
         List<SimNode> down = List.of(leaderOf(1), followerOf(1));
 
-        writeAcross(
-                () -> down.forEach(node -> node.host.crash()), delayMillis, () -> down.forEach(SimNode::restart));
+        writeAcross(() -> down.forEach(node -> node.host.crash()), delayMillis, () -> down.forEach(SimNode::restart));
     }
 
     @ParameterizedTest
@@ -93,6 +92,8 @@ final class LateKafkaWritesTest extends Story {
     }
 
     private List<String> valuesOf(String table) {
-        return read(ReadOptions.feed(table).untilNow()).stream().map(Change::valueText).toList();
+        return read(ReadOptions.feed(table).untilNow()).stream()
+                .map(Change::valueText)
+                .toList();
     }
 }

@@ -37,12 +37,14 @@ final class PartitionersTest extends Story {
         pass(2);
 
         assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
-        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
+        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::murmur2))
+                .containsOnly(Errors.NONE);
     }
 
     @Test
     void partitionsThatAreChosenOnPurposeAreKept() {
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, key -> key[key.length - 1])).containsOnly(Errors.NONE);
+        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, key -> key[key.length - 1]))
+                .containsOnly(Errors.NONE);
         assertThat(write(Library.LIBRDKAFKA, 1, KEYS.subList(0, 3), PartitionersTest::crc32))
                 .as("a few that fit by chance")
                 .containsOnly(Errors.NONE);

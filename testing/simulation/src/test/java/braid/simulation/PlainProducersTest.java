@@ -34,7 +34,9 @@ final class PlainProducersTest extends Story {
         pass(3);
 
         assertThat(valuesOf("events")).containsExactly("before", "behind");
-        assertThat(sum(node -> node.node().context().counters().droppedProducers().anyInTheLastHour() ? 1 : 0)).isOne();
+        assertThat(sum(node ->
+                        node.node().context().counters().droppedProducers().anyInTheLastHour() ? 1 : 0))
+                .isOne();
     }
 
     @Test
@@ -74,6 +76,8 @@ final class PlainProducersTest extends Story {
     }
 
     private List<String> valuesOf(String table) {
-        return read(ReadOptions.feed(table).untilNow()).stream().map(Change::valueText).toList();
+        return read(ReadOptions.feed(table).untilNow()).stream()
+                .map(Change::valueText)
+                .toList();
     }
 }

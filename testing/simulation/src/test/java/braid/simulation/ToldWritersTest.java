@@ -1,8 +1,5 @@
 package braid.simulation;
 
-import braid.protocol.ProducerConnection.Answered;
-import braid.protocol.ProducerConnection;
-import braid.protocol.ProducerConnection.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
@@ -12,6 +9,9 @@ import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.ProducerConnection;
+import braid.protocol.ProducerConnection.Answered;
+import braid.protocol.ProducerConnection.Client;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -159,7 +159,16 @@ final class ToldWritersTest extends Story {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(
                 record, Bytes.utf8(keyIn(1)), 0, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, timestamp);
-        var batch = new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view(), 0, new ProducerConnection(0, Client.OTHER, answered));
+        var batch = new ProducerBatch(
+                orders.id(),
+                0,
+                producer,
+                epoch,
+                sequence,
+                1,
+                record.view(),
+                0,
+                new ProducerConnection(0, Client.OTHER, answered));
         var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
                 .outcomes()
                 .get(0)

@@ -1,0 +1,24 @@
+# Two clients' default partitioners put a key of a pinned table in two streams
+
+**Found by** an independent test of connectors.
+
+**How it showed.** Java's producer wrote 200 keys, and librdkafka's updated them. About a third ended on the old value in `PostgresCopy` and in a group.
+
+**Cause.** Java hashes with murmur2 and librdkafka with CRC-32. A pinned table keeps both choices, and groups read streams in any order.
+
+**Fix.** A frontend tests keys against the three stock hashes (`KeyPlacement`). A client has shown one when the chance of so many fits is below 2<sup>-24</sup>. The first hash that is shown goes into a register (`Partitioners`),
+and a client that shows another is refused, until the first's records have passed retention. `PostgresCopy` also keeps each row's partition and stamp, and lets the later change win.
+
+| Option | Why not |
+| --- | --- |
+| An index of keys | It grows with the keys, and would refuse programs that spread a key on purpose. |
+| Require the table's hash of every record | Refuses those too, and MirrorMaker. |
+| Go by the client's name | A partitioner is a setting. |
+| Groups read a pinned table's streams in one order | Workers would wait for each other. |
+
+**Cost.** A hash of each key. A node's first such batch for a table waits for a round trip, or 2.5 s if that shard is down. Two default partitioners are refused even if their keys never meet.
+
+**Tests.** `PartitionersTest`, and `ExamplesTest.aKeyInTwoPartitionsEndsOnTheValueThatWasSavedLast`.
+
+**What is left.** A client's keys pass until they are enough: up to 11 with 4 partitions, on each node. With `acks=0` the batch is saved, and the node logs a warning. A key that a program spreads on purpose has no order in a group,
+and a mirror may save its two partitions in either order. The guard of hashed tables still [misses restarts](spread-key-unnoticed.md).
