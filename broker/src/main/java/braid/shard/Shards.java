@@ -98,7 +98,7 @@ public final class Shards {
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.leading = new LeaderRounds(context);
 
-        SoleCopies.requireWhole(context);
+        List<Integer> outgrown = SoleCopies.requireWhole(context);
         if (CatalogCopy.wasDeletedFrom(context.host().disk())) {
             // That is the way back to a history that the cluster had left, and clients may know the other.
             Anchor.markRestored(context.host().disk());
@@ -110,7 +110,8 @@ public final class Shards {
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
-        anchor.start(replicas);
+        outgrown.forEach(replicas::markOutgrown);
+anchor.start(replicas);
         context.catalog().onChange(this::holdOrRelease);
         replicas.keptSegments()
                 .allow(

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -82,21 +83,21 @@ final class CatalogRecovery {
     }
 
     /**
-     * After a power cut only the state shows that a recovery was under way: this node is the only voter though the catalog
-     * does not say so, or its log is behind its copy.
+     * After a power cut only the log's era shows that a recovery was under way, and nothing but an operator's command begins one.
+     * Releases up to 0.4.0 put no era on record, so theirs is unfinished only while the catalog names other voters than the log.
+     * A log that is behind the copy is restated too.
      */
     private CompletableFuture<?> restateIfForced() {
         Recovered step = takingOver;
         takingOver = null;
         List<Integer> alone = List.of(context.self());
-        List<Integer> named = catalog.replicasOf(Catalog.SHARD);
+        List<Integer> named = Optional.ofNullable(catalog.holding(Catalog.SHARD)).map(Holding::replicas).orElse(alone);
         Shard own = shards.led(Catalog.SHARD);
         List<Registers.Register> registers = own.registers().under("");
         long term = own.replica().term();
         Succession succession = Succession.of(catalog, Catalog.SHARD);
         boolean unrecorded = step != null
-                || (Eras.isDated(term) && succession.lacks(term))
-                || (own.replica().members().voters().equals(alone) && !named.isEmpty() && !named.equals(alone));
+                || (succession.lacks(term) && (Eras.isDated(term) || (own.replica().members().isOnlyVoter(context.self()) && !named.equals(alone))));
         List<Integer> missing = step == null ? List.of() : step.missing();
         Consumer<Draft> recordEra = draft -> draft.put(
                 Succession.KIND, Catalog.SHARD, succession.then(term, 0, Succession.Basis.of(Catalog.SHARD, catalog)));

@@ -245,17 +245,21 @@ final class RecoveryPlanner {
         return Objects.requireNonNull(census.replica(node, shard));
     }
 
-    /** Replicas that an earlier recovery has left out are set aside, and elect nobody. */
+    /** Replicas that an earlier recovery has left out are set aside, and elect nobody. Nor does an only voter that has lost its members. */
     private boolean canElect(ReplicaStatus best) {
         int shard = best.shard();
         Members members = best.members();
-        return !Succession.of(catalog, shard).hasEnded(best.term())
+        return !Succession.of(catalog, shard).hasEnded(best.term()) && (members.voters().size() > 1 || !isWaitingForOthers(best))
                 && (members.presentOrFormer().stream()
                                 .allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
                         || members.hasMajority(node -> takesPart(node, shard, ReplicaStatus::trusted)));
     }
 
-    private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {
+    private static boolean isWaitingForOthers(ReplicaStatus onlyVoter) {
+return !onlyVoter.trusted() && !onlyVoter.waitingFor().isEmpty();
+}
+
+private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {
         return is(node, shard, test.and(replica -> !ReplicaDisposer.isBeingGivenUp(catalog, node, replica)));
     }
 

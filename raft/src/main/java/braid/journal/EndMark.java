@@ -7,19 +7,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far the journal is durable, as a file of its own says. By itself a journal cannot tell the loss of its end from a
- * write that a crash has torn. The mark is saved after the records that it covers, and before their sync completes, so a
+ * How far the journal is durable at least, as a file of its own says. By itself a journal cannot tell the loss of its end
+ * from a write that a crash has torn. The mark is saved after the records that it covers, and before their sync completes, so a
  * journal that ends before its mark has lost what was synced. Its calls block.
  *
  * @param length where the last record ends in that segment
+ * @param onlyCopy whether the journal had what no other disk has. The mark then follows each commit. Otherwise it stays
+ *     where that had ceased.
  */
-record EndMark(long segment, long length) {
+record EndMark(long segment, long length, boolean onlyCopy) {
+    /** Holds the file's place until the first commit. */
+    static final EndMark START = new EndMark(0, 0, false);
+
+    /** Stands for a mark that was not reached, until the first commit. A torn one could otherwise pass that mark. */
+    static final EndMark UNREACHED = new EndMark(Long.MAX_VALUE, 0, false);
+
     private static final NumbersFile FILE = new NumbersFile("journal.end", 2);
 
     /** Returns null if there is no mark, or a damaged one. */
     static @Nullable EndMark load(Disk disk) {
         long[] numbers = FILE.read(disk);
-        return numbers == null ? null : new EndMark(numbers[0], numbers[1]);
+        return numbers == null ? null : new EndMark(numbers[0], Math.max(numbers[1], ~numbers[1]), numbers[1] >= 0);
     }
 
     static void delete(Disk disk) throws IOException {
@@ -28,16 +36,14 @@ record EndMark(long segment, long length) {
 
     /** Returns false if there was no room, and may then be called again. */
     boolean save(Disk disk, boolean isFirst) throws IOException {
-        return FILE.write(disk, isFirst, segment, length);
+        return FILE.write(disk, isFirst, segment, onlyCopy ? length : ~length);
     }
 
-    /** Returns whether a run of segments has all that the disk's mark covers, if there is one. */
-    static boolean isReachedBy(List<StoredSegment> live, Disk disk) {
-        EndMark mark = load(disk);
-        return mark == null || (!live.isEmpty() && !mark.isBeyond(live.get(live.size() - 1)));
-    }
-
-    private boolean isBeyond(StoredSegment last) {
-        return segment > last.number() || (segment == last.number() && length > last.length());
+    boolean isReachedBy(List<StoredSegment> live) {
+        if (live.isEmpty()) {
+            return equals(START);
+        }
+        StoredSegment last = live.get(live.size() - 1);
+        return segment < last.number() || (segment == last.number() && length <= last.length());
     }
 }

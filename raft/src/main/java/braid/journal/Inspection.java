@@ -9,20 +9,29 @@ import java.util.function.Consumer;
 
 /** A look at a journal before it is opened, which changes nothing. Its calls block. */
 public final class Inspection {
-    private Inspection() {}
+    /** What the file beside a journal shows of its end. */
+public enum End {
+/** Nothing is known to be missing that only this disk had. */
+WHOLE,
+/** Records of an only copy were synced, and are gone. */
+CUT,
+/** The file is missing or damaged. */
+UNKNOWN
+}
 
-    /** Returns whether the journal's end is marked, as that of an only copy is. */
-    public static boolean isMarked(Disk disk) {
-        return EndMark.load(disk) != null;
-    }
+private Inspection() {}
+
+/** Returns whether the journal's mark says that other disks have all its shards too. */
+public static boolean isShared(Disk disk) {
+EndMark mark = EndMark.load(disk);
+return mark != null && !mark.onlyCopy();
+}
 
     /**
      * Hands over the records that {@link Journal#open} would keep, and then those that are sound but lie behind a gap,
      * which it would erase. Damage leaves such records, and so does a write that a crash has torn.
-     *
-     * @return whether the kept records reach the journal's mark, if it has one
      */
-    public static boolean run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
+public static End run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> headless = new ArrayList<>();
         try {
@@ -43,7 +52,11 @@ public final class Inspection {
                     searchBehindADamagedHeader(file.readAll(), cutOff);
                 }
             }
-            return EndMark.isReachedBy(live, disk);
+            EndMark mark = EndMark.load(disk);
+if (mark == null) {
+return found.stream().anyMatch(segment -> segment.header().requiresMark()) ? End.UNKNOWN : End.WHOLE;
+}
+return mark.onlyCopy() && !mark.isReachedBy(live) ? End.CUT : End.WHOLE;
         } finally {
             JournalRecovery.close(found, headless);
         }

@@ -1,5 +1,6 @@
 package braid.journal;
 
+import static java.util.Objects.requireNonNullElse;
 import braid.host.Disk;
 import braid.host.UnreadablePages;
 import braid.wire.Bytes;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
  *
  * @param live an unbroken run of segments, from the floor on
  * @param unused all other files
+ * @param mark the one to go on from
  */
-record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused) {
+record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMark mark) {
     private static final Logger LOG = LoggerFactory.getLogger(JournalRecovery.class);
 
     static JournalRecovery of(Disk disk) throws IOException {
@@ -33,7 +35,8 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused) {
         List<SegmentFile> unused = new ArrayList<>();
         List<String> unreadable = scan(disk, found, unused);
         List<StoredSegment> live = lastCompleteRun(found);
-        if (!EndMark.isReachedBy(live, disk)) {
+        EndMark mark = requireNonNullElse(EndMark.load(disk), EndMark.START);
+if (mark.onlyCopy() && !mark.isReachedBy(live)) {
             throw new IOException("The journal changed while it was read. Check the disk, and start the node again.");
         }
         if (!unreadable.isEmpty()) {
@@ -58,34 +61,48 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused) {
                 unused.add(segment.file());
             }
         }
-        return new JournalRecovery(live, unused);
-    }
+        return new JournalRecovery(live, unused, mark.isReachedBy(live) ? mark : EndMark.UNREACHED);
+}
+
+/** Returns whether the mark says nothing of where the journal ends, so that the first commit must save another. */
+boolean isUnmarked() {
+return mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED);
+}
 
     /**
      * Makes what was found durable, and erases the rest. Where writing over a file takes room, as on btrfs, unused files give
      * up theirs. Returns false if that was not enough, and may then be called again.
      */
     boolean secure(Disk disk) throws IOException {
-        while (true) {
-            try {
-                // The next records take the place of what was lost, and none of that may ever seem to follow them.
-                for (SegmentFile file : unused) {
-                    file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
-                }
-                if (!live.isEmpty()) {
-                    live.get(live.size() - 1).secure();
-                }
-                return true;
-            } catch (Disk.FullException noRoom) {
-                SegmentFile spare = takeSpare();
-                if (spare == null) {
-                    return false;
-                }
-                Spares.discard(disk, spare);
-                disk.syncFolder();
-            }
-        }
-    }
+        while (!tryToSecure(disk)) {
+SegmentFile spare = takeSpare();
+if (spare == null) {
+return false;
+}
+Spares.discard(disk, spare);
+disk.syncFolder();
+}
+return true;
+}
+
+private boolean tryToSecure(Disk disk) throws IOException {
+// The mark comes first, since a header of this release says that there is one.
+if (isUnmarked() && !mark.save(disk, true)) {
+return false;
+}
+try {
+// The next records take the place of what was lost, and none of that may ever seem to follow them.
+for (SegmentFile file : unused) {
+file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
+}
+if (!live.isEmpty()) {
+live.get(live.size() - 1).secure();
+}
+return true;
+} catch (Disk.FullException noRoom) {
+return false;
+}
+}
 
     /** Takes out an unused file that history does not point into. */
     @Nullable
@@ -119,7 +136,7 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused) {
     }
 
     static void close(List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
-        for (SegmentFile file : new JournalRecovery(found, unused).files()) {
+        for (SegmentFile file : new JournalRecovery(found, unused, EndMark.START).files()) {
             file.file().close();
         }
     }

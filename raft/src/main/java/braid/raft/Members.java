@@ -42,7 +42,11 @@ public record Members(List<Integer> voters, List<Integer> learners, List<Integer
         return voters.contains(node);
     }
 
-    /** Returns the voters that count. */
+    public boolean isOnlyVoter(int node) {
+return voters.size() == 1 && isVoter(node);
+}
+
+/** Returns the voters that count. */
     public List<Integer> present() {
         return absent.isEmpty()
                 ? voters

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * finds a term that is at least as high as any of those. Every such term is known to the candidate that asked.
  *
  * <p>The disk may have forgotten the members too. So the members that count are those of the most up-to-date log among
- * the answers, and each answer may name more nodes to ask.
+ * the answers, and each answer may name more nodes to ask. A log with this node as its only voter names nobody, and may be from
+ * before the shard grew. So such a replica also asks the <em>witnesses</em> that its node names.
  */
 final class TermInquiry {
     private static final int RETRY_TICKS = 4;
@@ -27,7 +28,10 @@ final class TermInquiry {
     /** The members that its maker named, while this replica may be one that is still to join them. */
     private @Nullable Members joining;
 
-    private Members members;
+    /** Whether its node has yet to name the witnesses. */
+private boolean awaitsWitnesses;
+
+private Members members;
     private long membersIndex;
     private LogPosition membersKnownAt;
     private long highestTerm;
@@ -66,7 +70,19 @@ final class TermInquiry {
         joining = null;
     }
 
-    void tick() {
+    void awaitWitnesses() {
+awaitsWitnesses = true;
+}
+
+void onWitnesses(List<Integer> nodes) {
+awaitsWitnesses = false;
+if (nodes.stream().anyMatch(node -> !isHeard(node) && !asked.contains(node))) {
+ticks = 0;
+nodes.forEach(this::ask);
+}
+}
+
+void tick() {
         if (++ticks % RETRY_TICKS == 0) {
             asked.forEach(this::send); // Also those that have answered: they may since have dropped a dead member.
         }
@@ -86,8 +102,7 @@ final class TermInquiry {
 
     /** Returns the term to start from, once enough have answered. */
     OptionalLong outcome() {
-        if (mayBeMisled()) {
-            return OptionalLong.empty();
+        if (mayBeMisled() || mayHaveGrown()) { return OptionalLong.empty();
         }
         // Until the members are committed, a node that they no longer name may still win an election.
         boolean settled = membersIndex <= Math.max(1, Math.max(highestCommit, self.commit()));
@@ -143,6 +158,10 @@ final class TermInquiry {
     }
 
     List<Integer> waitingFor() {
+if (knowsNoOtherVoter() && !mayBeMisled()) {
+List<Integer> silent = asked.stream().filter(node -> !isHeard(node)).toList();
+return silent.isEmpty() ? List.of(self.node) : silent;
+}
         List<Integer> awaited = mayBeMisled() ? self.state().firstMembers().voters() : members.presentOrFormer();
         return awaited.stream().filter(voter -> !isHeard(voter)).toList();
     }
@@ -163,7 +182,19 @@ final class TermInquiry {
                 || (self.log.lastIndex() == 0 && answers.values().stream().noneMatch(Answer::trusted));
     }
 
-    private boolean isHeard(int node) {
+    /** An only voter that knows of no loss goes on without the witnesses that are silent, since those may never have joined. */
+private boolean mayHaveGrown() {
+return awaitsWitnesses
+|| knowsNoOtherVoter()
+|| (members.isOnlyVoter(self.node) && ticks < PATIENCE_TICKS && (self.state().copied() || !asked.stream().allMatch(this::isHeard)));
+}
+
+/** Returns whether this replica has lost a part of its log, and no log that it has heard of has another voter. */
+private boolean knowsNoOtherVoter() {
+return members.isOnlyVoter(self.node) && self.state().blank() && !self.mayFound();
+}
+
+private boolean isHeard(int node) {
         return node == self.node || answers.containsKey(node);
     }
 

@@ -3,6 +3,8 @@ package braid.replication;
 import braid.host.Disk;
 import braid.journal.Inspection;
 import braid.journal.Journal;
+import braid.raft.Entry;
+import braid.raft.Members;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.io.IOException;
@@ -12,27 +14,46 @@ import java.util.TreeMap;
 
 /**
  * Tells damage to a journal from a torn last write. A node with a shard's only voter marks the journal's end, which is
- * exact. If the mark is lost too, the records still show most damage: an only voter commits an entry once it is on its
- * disk, and each later entry's record notes that. So a crash never leaves a note of a commit without its entry.
+ * exact. Without that mark, nothing shows that such a journal is whole. Earlier releases may have saved none, and then the
+ * records show most damage: an only voter commits an entry once it is on its disk, and each later entry's record notes that.
  */
 public final class LostCommits {
+    /** What opening a journal would drop of the entries that may have no other copy. */
+    public enum Extent {
+        NONE,
+        /** Those that follow the damage, if there are any. */
+        TAIL,
+        /** Every log, with its checkpoint. */
+        ALL
+    }
+
+    private record MembersAt(long index, Members members) {}
+
     private final Map<Integer, Long> lastKept = new TreeMap<>();
+    private final Map<Integer, MembersAt> members = new TreeMap<>();
     private final Map<Integer, Long> committed = new TreeMap<>();
 
     private LostCommits() {}
 
     /**
-     * Returns whether opening the journal would drop committed entries that may have no other copy. Blocks.
+     * Looks at a node's journal, and changes nothing. Blocks.
      *
      * @param shards known to have no voter but this node, and of which at least one has been started
      */
-    public static boolean exist(List<Integer> shards, Disk disk) throws IOException {
-        if (shards.isEmpty() && !Inspection.isMarked(disk)) {
-            return false;
+    public static Extent of(int node, List<Integer> shards, Disk disk) throws IOException {
+        if (shards.isEmpty() && Inspection.isShared(disk)) {
+            return Extent.NONE;
         }
         LostCommits found = new LostCommits();
-        boolean reachesMark = Inspection.run(disk, found::onKept, found::onCutOff);
-        return !reachesMark || shards.stream().anyMatch(found::hasLost);
+        boolean mayBeCut = switch (Inspection.run(disk, found::onKept, found::onCutOff)) {
+            case WHOLE -> false;
+            case CUT -> true;
+            case UNKNOWN -> !shards.isEmpty() || found.hasOnlyVoter(node);
+        };
+        if (!mayBeCut && shards.stream().noneMatch(found::hasLost)) {
+            return Extent.NONE;
+        }
+        return found.lastKept.isEmpty() ? Extent.ALL : Extent.TAIL;
     }
 
     /** Lets the journal be opened without them. Blocks. */
@@ -47,17 +68,33 @@ public final class LostCommits {
         }
         long index = 0;
         if (record instanceof Stored.Entries more) {
-            index = more.entries().get(more.entries().size() - 1).index();
+            for (Entry entry : more.entries()) {
+                index = entry.index();
+                if (entry.members() != null) {
+                    onMembers(record.shard(), new MembersAt(index, entry.members()));
+                }
+            }
         } else if (record instanceof Stored.Saved saved) {
             index = saved.checkpoint().index();
+            onMembers(record.shard(), new MembersAt(index, saved.checkpoint().members()));
+        } else if (record instanceof Stored.Removed) {
+            members.remove(record.shard());
         }
         lastKept.merge(record.shard(), index, Math::max);
+    }
+
+    private void onMembers(int shard, MembersAt named) {
+        members.merge(shard, named, (earlier, later) -> earlier.index > later.index ? earlier : later);
     }
 
     private void onCutOff(Bytes bytes) {
         if (Records.decode(Stored.class, bytes) instanceof Stored.Entries more) {
             committed.merge(more.shard(), more.commit(), Math::max);
         }
+    }
+
+    private boolean hasOnlyVoter(int node) {
+        return members.values().stream().anyMatch(last -> last.members.isOnlyVoter(node));
     }
 
     private boolean hasLost(int shard) {

@@ -114,7 +114,10 @@ public final class Replicas {
         if (journal.isWaitingForRoom()) {
             replicas.all.forEach(replica -> replica.touch().onStartedUnsaved());
         }
-        journal.markEndWhile(() -> replicas.all.stream().anyMatch(HostedReplica::isOnlyCopy));
+        if (journal.wasCutBeforeItsMark()) {
+replicas.shards().forEach(replicas::markOutgrown);
+}
+journal.markEndWhile(replicas::hasOnlyCopy);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
     }
@@ -128,7 +131,22 @@ public final class Replicas {
         return saved;
     }
 
-    /** Takes a {@link PeerMessage}. */
+    /** Keeps a replica that has just started as the only voter from leading alone, since its log may be from before others joined. */
+public void markOutgrown(int shard) {
+command(shard, Raft::onOutgrown);
+}
+
+/** Keeps a replica that has just started from standing, until {@link #nameWitnesses}. */
+public void awaitWitnesses(int shard) {
+command(shard, Raft::awaitWitnesses);
+}
+
+/** Has a replica that has just started ask these nodes too, whatever members its log has. */
+public void nameWitnesses(int shard, List<Integer> nodes) {
+command(shard, raft -> raft.onWitnesses(nodes));
+}
+
+/** Takes a {@link PeerMessage}. */
     public void onMessage(int fromNode, Message message) {
         if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
@@ -358,7 +376,12 @@ public final class Replicas {
         }
     }
 
-    private void saveProcesses(List<KnownProcess> some) {
+    /** A blank replica commits nothing, though its log may be at a point where this node was the only voter. */
+private boolean hasOnlyCopy() {
+return all.stream().anyMatch(replica -> replica.isOnlyCopy() && !replica.raft().hardState().blank());
+}
+
+private void saveProcesses(List<KnownProcess> some) {
         commits.write(new Stored.Met(some), new Footprint());
     }
 

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
@@ -96,7 +97,7 @@ final class SimNode {
         if (disk != null) {
             host.disk().restore(disk);
         }
-        config = sameAddress ? config : at(spare.name());
+        config = sameAddress ? config : at(spare.name(), config.founders());
         restart();
     }
 
@@ -174,14 +175,18 @@ final class SimNode {
         return Math.max(highestClockMillis, host.loop().wallMicros() / 1000);
     }
 
-    private NodeConfig at(String machine) {
-        String address = machine + ":7400";
+    /** Lists so many founders in the node's file, as an operator does once a cluster has grown. */
+void listFounders(int count) {
+config = at(name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
+}
+
+private NodeConfig at(String machine, List<String> founders) { String address = machine + ":7400";
         return new NodeConfig(
                 config.id(),
                 address,
                 address,
                 config.zone(),
-                config.founders(),
+                founders,
                 config.clusterSize(),
                 config.shards(),
                 machine + ":7401",

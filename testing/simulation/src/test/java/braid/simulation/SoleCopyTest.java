@@ -44,7 +44,8 @@ class SoleCopyTest extends Story {
     void aDamagedHeaderStopsTheStart() throws IOException {
         saveTheValuesAndStop();
         disk.flipBit("journal-0", 26);
-        assertRefusesToStart();
+
+assertRefusesToStart("accept-total-loss");
     }
 
     @ParameterizedTest
@@ -97,11 +98,51 @@ class SoleCopyTest extends Story {
     }
 
     @Test
+void theLossOfTheMarkTogetherWithTheJournalsEndStopsTheStart() throws IOException {
+saveTheValuesAndStop();
+try (Disk.File file = disk.open("journal-0")) {
+file.truncate(contentOf("journal-0").indexOf(VALUES.get(2)));
+file.sync();
+}
+disk.delete("journal.end");
+disk.syncFolder();
+
+assertRefusesToStart();
+}
+
+@Test
+void consentToWhatFollowsTheDamageIsNoneToTheLossOfEverything() throws IOException {
+saveTheValuesAndStop();
+disk.flipBit("journal-0", 26);
+disk.create("accept-loss").close();
+disk.syncFolder();
+
+assertRefusesToStart("accept-total-loss");
+}
+
+@Test
+void anOperatorCanGiveUpEverything() throws IOException {
+saveTheValuesAndStop();
+disk.flipBit("journal-0", 26);
+disk.create("accept-total-loss").close();
+disk.syncFolder();
+
+node(0).restart();
+pass(4);
+world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+awaitHealth();
+
+world.await(cluster.client(cluster.newHost("new")).writer().put("orders", keyIn(0), "later"));
+assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())).hasSize(1);
+assertThat(disk.list("accept-")).isEmpty();
+}
+
+@Test
     void aMissingJournalStopsTheStart() throws IOException {
         saveTheValuesAndStop();
-        disk.list("journal-").forEach(disk::delete);
-        disk.syncFolder();
-        assertRefusesToStart();
+        disk.list("journal-").forEach(disk::delete); disk.syncFolder();
+
+assertRefusesToStart("accept-total-loss");
     }
 
     @Test
@@ -223,10 +264,12 @@ class SoleCopyTest extends Story {
         }
     }
 
-    private void assertRefusesToStart() {
+    private void assertRefusesToStart() { assertRefusesToStart("accept-loss"); }
+
+private void assertRefusesToStart(String consent) {
         long written = disk.bytesWritten();
         assertThatThrownBy(() -> Node.start(restarted(), node(0).config))
-                .hasMessageContainingAll("only copy", "backup", "accept-loss");
+                .hasMessageContainingAll("only copy", "backup", consent);
         assertThat(disk.bytesWritten()).isEqualTo(written);
         node(0).host.crash();
         disk.restore(sound);
