@@ -1,5 +1,9 @@
 package braid.upkeep;
 
+import braid.upkeep.UpkeepProtocol.OfferFiles;
+import java.util.ArrayList;
+import java.util.Map;
+import braid.history.History;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.Copies;
@@ -25,9 +29,10 @@ import java.util.stream.Stream;
 final class Copier {
     private final NodeContext context;
     private final CopyPace pace;
+private final Offers offers;
     private long bytesCopied;
 
-    Copier(NodeContext context) {
+    Copier(NodeContext context, Offers offers) { this.offers = offers;
         this.context = context;
         this.pace = new CopyPace(context.loop());
     }
@@ -45,13 +50,24 @@ final class Copier {
                 .distinct()
                 .toList();
         shard.logs().history().foreseeTrim(manifest.trimmedThrough());
-        return new Job(shard, manifest, sources, false).filesAfter(manifest.trimmedThrough());
+        return new Job(shard, manifest, sources, Map.of(), false).filesAfter(manifest.trimmedThrough());
     }
 
-    /** Checks every part of the file that follows a stamp, and replaces the unsound. Returns the file's last stamp. */
-    CompletableFuture<Long> repair(Shard shard, long stamp) {
-        return new Job(shard, shard.logs().history().durable(), others(shard), true).fileAfter(stamp, 0);
-    }
+    /**
+ * Checks every part of the file that follows a stamp, and replaces the unsound. Returns the file's last stamp.
+ *
+ * @param mayBeSound whether it is worth trying this replica's own outline last, which finishes a file that has all its parts
+ */
+CompletableFuture<Long> repair(Shard shard, long stamp, boolean mayBeSound) {
+History history = shard.logs().history();
+Map<Integer, OfferFiles> offered = offers.to(history);
+List<Integer> sources = new ArrayList<>(others(shard));
+offered.keySet().stream().filter(node -> !sources.contains(node)).forEach(sources::add);
+if (mayBeSound || !offered.isEmpty()) {
+sources.add(context.self());
+}
+return new Job(shard, history.durable(), sources, offered, true).fileAfter(stamp, 0);
+}
 
     private List<Integer> others(Shard shard) {
         return shard.replica().members().voters().stream()
@@ -61,18 +77,22 @@ final class Copier {
 
     private final class Job {
         private final int shard;
-        private final Copies copies;
+        private final History history;
+private final Copies copies;
         private final Manifest manifest;
         private final List<Integer> sources;
-        private final FileAges ages;
+        private final Map<Integer, OfferFiles> offered;
+private final FileAges ages;
         private final boolean isRepair;
 
-        Job(Shard shard, Manifest manifest, List<Integer> sources, boolean isRepair) {
+        Job(Shard shard, Manifest manifest, List<Integer> sources, Map<Integer, OfferFiles> offered, boolean isRepair) {
             this.shard = shard.id();
-            this.copies = shard.logs().history().copies();
+            this.history = shard.logs().history();
+this.copies = history.copies();
+this.offered = offered;
             this.manifest = manifest;
             this.sources = sources;
-            this.ages = new FileAges(context, shard.logs().history().clock(), shard.id(), sources);
+            this.ages = new FileAges(context, history.clock(), shard.id(), sources);
             this.isRepair = isRepair;
         }
 
@@ -88,9 +108,10 @@ final class Copier {
                 return Futures.refused(ErrorCode.UNAVAILABLE, "Shard " + shard + " has no other replica.");
             }
             int node = sources.get(source);
+OfferFiles offer = offered.get(node);
             return context.peers()
                     .call(node, new GetOutline(shard, stamp))
-                    .thenCompose(reply -> file(node, reply.outline()))
+                    .thenCompose(reply -> file(node, offer == null ? reply.outline() : Offers.sharedPart(reply.outline(), offer, history)))
                     .exceptionallyCompose(
                             error -> Futures.cause(error) instanceof BraidException && source + 1 < sources.size()
                                     ? fileAfter(stamp, source + 1)

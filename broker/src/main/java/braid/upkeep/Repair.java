@@ -1,5 +1,7 @@
 package braid.upkeep;
 
+import java.util.HashMap;
+import java.util.Map;
 import braid.history.History;
 import braid.link.Futures;
 import braid.peer.NodeContext;
@@ -20,7 +22,11 @@ final class Repair {
     private final Shards shards;
     private final Copier copier;
     private final Set<Integer> underWay = new HashSet<>();
-    private long count;
+    
+/** By shard, the stamps before the files that could not be mended in the last round. */
+private final Map<Integer, Set<Long>> failed = new HashMap<>();
+
+private long count;
 
     Repair(NodeContext context, Shards shards, Copier copier) {
         this.context = context;
@@ -42,25 +48,26 @@ final class Repair {
         for (Shard shard : shards.all()) {
             List<Long> damage = shard.logs().history().damage();
             if (!damage.isEmpty() && underWay.add(shard.id())) {
-                mend(shard, damage);
-            }
+                mend(shard, damage, new HashSet<>());
+}
         }
     }
 
     /** A file that cannot be mended now waits for the next round, and does not hold up the others. */
-    private void mend(Shard shard, List<Long> damage) {
+    private void mend(Shard shard, List<Long> damage, Set<Long> failing) {
         if (damage.isEmpty() || shards.get(shard.id()) != shard) {
             underWay.remove(shard.id());
+failed.put(shard.id(), failing);
             return;
         }
         History history = shard.logs().history();
         long stamp = damage.get(0);
-        Runnable next = () -> mend(shard, damage.subList(1, damage.size()));
+        Runnable next = () -> mend(shard, damage.subList(1, damage.size()), failing);
         long retained = Math.max(stamp, history.trimmedThrough());
         Futures.whenDone(
                 context.loop(),
                 retained < history.durable().through()
-                        ? copier.repair(shard, retained)
+                        ? copier.repair(shard, retained, !failed.getOrDefault(shard.id(), Set.of()).contains(retained))
                         : CompletableFuture.completedFuture(retained),
                 through -> {
                     count++;
@@ -68,6 +75,6 @@ final class Repair {
                     LOG.info("The history of shard {} is sound again after stamp {}", shard.id(), stamp);
                     next.run();
                 },
-                refusal -> next.run());
+                refusal -> { failing.add(retained); next.run(); });
     }
 }

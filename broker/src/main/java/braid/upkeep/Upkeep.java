@@ -32,11 +32,13 @@ public final class Upkeep implements Shards.Fetcher {
     private static final int PIECE_BYTES = 1280 << 10;
 
     private final NodeContext context;
-    private final Copier copier;
+    private final Offers offers;
+private final Copier copier;
 
     public Upkeep(NodeContext context) {
         this.context = context;
-        this.copier = new Copier(context);
+        this.offers = new Offers(context.loop());
+this.copier = new Copier(context, offers);
     }
 
     public void start(Shards shards) {
@@ -46,7 +48,8 @@ public final class Upkeep implements Shards.Fetcher {
         Scrub scrub = new Scrub(context.loop(), shards, context.catalog()::retentionMillis);
         Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(Retention.ROUND_MICROS, () -> {
-            repair.round();
+            offers.round();
+repair.round();
             scrub.round();
             cleaner.round();
             retention.round();
@@ -80,7 +83,8 @@ public final class Upkeep implements Shards.Fetcher {
                         (link, get) -> CompletableFuture.completedFuture(new EndedFiles(
                                 history(shards, get.shard()).endedFiles(),
                                 shards.storage().clock().millis())));
-        context.counters().add("history_copied_bytes_total", copier::bytesCopied);
+        context.dispatcher().serve(OfferFiles.class, (link, offer) -> offers.onOffer(link.node(), offer, history(shards, offer.shard())));
+context.counters().add("history_copied_bytes_total", copier::bytesCopied);
 
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);

@@ -1,5 +1,6 @@
 package braid.upkeep;
 
+import braid.link.LinkProtocol.Done;
 import braid.history.Outline;
 import braid.history.StoredFile;
 import braid.link.Request;
@@ -9,7 +10,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What the replicas of a shard say to each other to copy their history. Tags 100 to 103, 110 and 111. */
+/** What the replicas of a shard say to each other to copy their history. Tags 100 to 103, 110, 111 and 118. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** Asks for the shape of the file that holds what follows a stamp. */
     @Tag(100)
@@ -32,4 +33,14 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** A replica's retained files that have ended, and the present time on the clock that says when they did. */
     @Tag(111)
     public record EndedFiles(List<StoredFile> files, long nowMillis) implements Message {}
+
+/**
+ * A replica that a forced recovery has left out offers its files for repairs. It is refused until they are of no use.
+ *
+ * @param shared the stamp up to which the two logs are the same
+ * @param appliedNoMore whether the sender has applied nothing after that
+ * @param wantsCheck whether the receiver must first read all its history, since the shard has no second copy
+ */
+@Tag(118)
+public record OfferFiles(int shard, long shared, boolean appliedNoMore, boolean wantsCheck) implements Request<Done> {}
 }

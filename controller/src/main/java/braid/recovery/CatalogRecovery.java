@@ -63,7 +63,7 @@ final class CatalogRecovery {
 
     private CompletableFuture<Done> takeOver(TakeOverCatalog request) {
         catalog.absorb(request.news());
-        return catalog.save().thenApply(saved -> {
+        return catalog.save().thenCompose(saved -> disposer.askForConsentToCatalog()).thenApply(asked -> {
             Replicas replicas = shards.replicas();
             replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
             ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,11 +18,14 @@ import java.util.concurrent.CompletableFuture;
 final class Consent {
     static final String FILE = ConsentWait.FILE;
 
-    /** An empty file that a node deletes when it stops for a consent. Unlike saving the comparisons, that needs no room. */
+    /** An empty file that a node renames when it stops for a consent. Unlike saving the comparisons, that needs no room. */
     private static final String NOT_ASKED = "no-consent-asked";
 
+    /** The start of that file's other name, which ends with the checksum of the cluster's last recovery. */
+    private static final String ASKED = "consent-asked-";
+
     private final Host host;
-    private final boolean asked;
+    private final List<String> asked;
     private Map<Integer, Comparison> shown;
     private boolean given;
 
@@ -31,11 +35,17 @@ final class Consent {
         Disk disk = host.disk();
         shown = Comparison.load(disk);
         try {
-            given = disk.list(FILE).contains(FILE);
-            asked = disk.list(NOT_ASKED).isEmpty();
+            asked = disk.list(ASKED);
+            boolean found = disk.list(FILE).contains(FILE);
+            given = found && !(asked.isEmpty() && shown.isEmpty());
+            if (found) {
+                disk.rename(FILE, NOT_ASKED);
+            }
+            for (String name : asked) {
+                disk.rename(name, NOT_ASKED);
+            }
             markNotAsked();
-            if (given) {
-                disk.delete(FILE);
+            if (found || !asked.isEmpty()) {
                 disk.syncFolder();
             }
         } catch (IOException e) {
@@ -57,31 +67,44 @@ final class Consent {
         return shown.values();
     }
 
-    /** A node whose disk is full could not save what it had stopped for, and may get room only by giving that up. */
-    boolean covers(Comparison now, boolean diskFull) {
+    /** A node whose disk was full could not save what it had stopped for, only which recovery had been the last. */
+    boolean covers(Comparison now, int lastRecovery) {
         Comparison then = shown.get(now.shard());
-        return given && (shown.isEmpty() ? asked && diskFull : then != null && then.keptThrough() <= now.keptThrough());
+        return given
+                && (asked.contains(askedAfter(lastRecovery))
+                        || (then != null && then.keptThrough() <= now.keptThrough()));
     }
 
     /** Saves what a consent at the next start will be about. Yields false if there was no room. */
     CompletableFuture<Boolean> askFor(List<Comparison> comparisons) {
         return host.worker("catalog").submit(() -> {
-            if (comparisons.isEmpty()) {
-                markNotAsked();
-            } else {
-                host.disk().delete(NOT_ASKED);
-            }
+            markNotAsked();
             return Comparison.save(host.disk(), comparisons);
         });
     }
 
-    /** Saves only that the node is stopping for a consent. */
-    void askWithoutRoom() {
-        var unused = host.worker("catalog").submit(() -> {
-            host.disk().delete(NOT_ASKED);
-            host.disk().syncFolder();
+    /** Does the same for one more replica than those of the last stop. */
+    CompletableFuture<Boolean> askAlsoFor(Comparison comparison) {
+        Map<Integer, Comparison> all = new TreeMap<>(shown);
+        all.put(comparison.shard(), comparison);
+        return all.equals(shown) ? CompletableFuture.completedFuture(true) : askFor(List.copyOf(all.values()));
+    }
+
+    /** Saves only that the node is stopping for a consent. Yields false if there is no room even for that. */
+    CompletableFuture<Boolean> askWithoutRoom(int lastRecovery) {
+        return host.worker("catalog").submit(() -> {
+            Disk disk = host.disk();
+            if (disk.list(NOT_ASKED).isEmpty()) {
+                return false; // The node will stop once more, and has the operator's file to rename then.
+            }
+            disk.rename(NOT_ASKED, askedAfter(lastRecovery));
+            disk.syncFolder();
             return true;
         });
+    }
+
+    private static String askedAfter(int lastRecovery) {
+        return ASKED + Integer.toHexString(lastRecovery);
     }
 
     /** The node has rejoined, so a later recovery needs a new consent. */

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import braid.upkeep.UpkeepProtocol.OfferFiles;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Dispatcher;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds where a log that a forced recovery has left out parts from the shard's present log, by the {@link TermIds} of both. */
 record LogComparer(Shards shards, Peers peers) {
+/** A comparison, and whether the cluster can do without the left-out replica's files of what both logs have. */
+record Finding(Comparison comparison, boolean filesAreSpare) {}
+
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(ReadTermIds.class, (link, read) -> {
             ReplicaStatus replica = shards.replicas().status(read.ofShard());
@@ -37,16 +41,22 @@ record LogComparer(Shards shards, Peers peers) {
         return shardOf(leftOut).lastLoggedChange();
     }
 
-    /** Compares a replica with that of a node which has the shard's present history. */
-    CompletableFuture<Comparison> compare(ReplicaStatus leftOut, Succession succession, int holder) {
+    /**
+ * Compares a replica with that of a node which has the shard's present history, and offers it the files that they share.
+ *
+ * @param onlyHolder whether no other has that history, so that this one must read all its files first
+ */
+CompletableFuture<Finding> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
         TermIds own = TermIds.of(shardOf(leftOut));
         long lastChange = lastChangeIn(leftOut);
         return peers.call(holder, new ReadTermIds(leftOut.shard(), succession.term()))
-                .thenApply(present -> {
+                .thenCompose(present -> {
                     long shared = own.sharedWith(present.ids());
 
                     boolean lacksNothing = lastChange <= shared || succession.rulesOutCommitsAfter(shared, leftOut);
-                    return new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
+                    Comparison found = new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
+return peers.call(holder, new OfferFiles(leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
+.handle((done, refusal) -> new Finding(found, refusal == null));
                 });
     }
 

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import braid.recovery.LogComparer.Finding;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -230,23 +231,22 @@ public final class ReplicaDisposer {
     }
 
     /** Yields nothing while no node is seen to hold the shard's present history. */
-    private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
+    private CompletableFuture<Optional<Finding>> compare(ReplicaStatus leftOut, Census census) {
         int shard = leftOut.shard();
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
             return completedFuture(Optional.empty());
         }
         if (shard != Catalog.SHARD && comparer.hasChanges(leftOut)) {
-            return comparer.compare(leftOut, successionOf(shard), holder.get())
+            return comparer.compare(leftOut, successionOf(shard), holder.get(), soundCopiesOf(shard, census) < 2)
                     .handle((found, unanswered) -> Optional.ofNullable(found));
         }
         boolean lacking = shard == Catalog.SHARD && !onlyInOwnCatalog().isEmpty();
-        return completedFuture(
-                Optional.of(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL)));
+        return completedFuture(Optional.of(new Finding(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL), true)));
     }
 
     /** A further recovery may have been heard of while the answers came. */
-    private List<Comparison> stillValid(List<Optional<Comparison>> found, List<Integer> due) {
+    private List<Finding> stillValid(List<Optional<Finding>> found, List<Integer> due) {
         List<Integer> unwanted = leftOut().stream()
                 .filter(this::isUnwanted)
                 .map(ReplicaStatus::shard)
@@ -254,20 +254,22 @@ public final class ReplicaDisposer {
                 .toList();
         return found.stream()
                 .flatMap(Optional::stream)
-                .filter(each -> unwanted.contains(each.shard()) && each.term() == presentTerm(each.shard()))
+                .filter(each -> unwanted.contains(each.comparison().shard()) && isOfPresentEra(each.comparison()))
                 .toList();
     }
 
-    /**
+    private boolean isOfPresentEra(Comparison comparison) {
+return comparison.term() == presentTerm(comparison.shard());
+}
+
+/**
      * While one replica is to be kept, the node keeps those too that the cluster has whole, so that a whole cluster can go back to
      * them. It stops only once it has compared them all, so that one salvage finds everything.
      */
-    private void decide(List<Comparison> compared, Census census, boolean wholly) {
-        if (stopping) {
-            return;
-        }
+    private void decide(List<Finding> found, Census census, boolean wholly) { if (stopping) { return; }
+List<Comparison> compared = found.stream().map(Finding::comparison).toList();
         List<Comparison> toKeep = compared.stream()
-                .filter(each -> each.isLacking() && !consent.covers(each, replicas.isDiskFull()))
+                .filter(each -> each.isLacking() && !consent.covers(each, lastRecovery()))
                 .toList();
         List<ReplicaStatus> uncompared = replicas.statuses().stream()
                 .filter(replica -> isLeftOut(replica)
@@ -277,9 +279,9 @@ public final class ReplicaDisposer {
                 .toList();
         boolean keepsAll =
                 !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
-        List<Comparison> toDiscard = compared.stream()
-                .filter(each -> each.isLacking() ? consent.covers(each, replicas.isDiskFull()) : !keepsAll)
-                .filter(each -> isWholeElsewhere(each.shard(), census))
+        List<Comparison> toDiscard = found.stream().filter(Finding::filesAreSpare).map(Finding::comparison)
+                .filter(each -> each.isLacking() ? consent.covers(each, lastRecovery()) : !keepsAll)
+                
                 .toList();
         for (Comparison each : toDiscard) {
             makeRoom(each.shard());
@@ -296,13 +298,11 @@ public final class ReplicaDisposer {
     private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
         stopping = true;
         BraidException why = conflict(lacking, census);
-        if (replicas.isDiskFull()) {
-            consent.askWithoutRoom();
-        }
+        CompletableFuture<Boolean> marked = replicas.isDiskFull() ? consent.askWithoutRoom(lastRecovery()) : completedFuture(false);
         CompletableFuture<Boolean> saved =
                 catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
         CompletableFuture<Boolean> both =
-                CompletableFuture.allOf(saved, waits.report(lacking)).handle((done, refusal) -> true);
+                CompletableFuture.allOf(marked, saved, waits.report(lacking)).handle((done, refusal) -> true);
         BraidException unsaved = new BraidException(
                 why.code(),
                 why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
@@ -310,7 +310,11 @@ public final class ReplicaDisposer {
                 .thenRun(() -> context.loop().fail(saved.getNow(false) ? why : unsaved));
     }
 
-    private void makeRoom(int shard) {
+    private int lastRecovery() {
+return catalog.checksumOfRecovery(catalog.recoveries().size());
+}
+
+private void makeRoom(int shard) {
         if (replicas.isDiskFull()) {
             requireNonNull(shards.get(shard)).logs().history().abandonBefore(Long.MAX_VALUE);
         }
@@ -417,10 +421,23 @@ public final class ReplicaDisposer {
                         .anyMatch(recovery -> recovery.keptIn(shard) < comparer.lastChangeIn(leftOut));
     }
 
-    /** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
+    /** Must be done before {@link #requireCatalogDispensable} refuses, since the operator may then stop the node at once. */
+CompletableFuture<Boolean> askForConsentToCatalog() {
+return lostWithoutConsent().isEmpty() ? completedFuture(true) : consent.askAlsoFor(wholeCatalog());
+}
+
+private Comparison wholeCatalog() {
+return new Comparison(Catalog.SHARD, presentTerm(Catalog.SHARD), Stamps.NONE);
+}
+
+private List<String> lostWithoutConsent() {
+ReplicaStatus own = replicas.status(Catalog.SHARD);
+return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftOut(own) ? List.of() : onlyInOwnCatalog();
+}
+
+/** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
     void requireCatalogDispensable() {
-        ReplicaStatus own = replicas.status(Catalog.SHARD);
-        List<String> lacking = consent.isGiven() || own == null || !isLeftOut(own) ? List.of() : onlyInOwnCatalog();
+        List<String> lacking = lostWithoutConsent();
         if (!lacking.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
@@ -474,11 +491,9 @@ public final class ReplicaDisposer {
                 .toList();
     }
 
-    /** If the present log's history is damaged on all its nodes, a left-out replica may have the last sound copy of what they share. */
-    private boolean isWholeElsewhere(int shard, Census census) {
-        return Stream.concat(presentLeader(shard, census).stream(), holdersOf(shard, census).stream())
-                .anyMatch(node -> !census.lacksHistory(node, shard));
-    }
+    private long soundCopiesOf(int shard, Census census) {
+return holdersOf(shard, census).stream().filter(node -> !census.lacksHistory(node, shard)).count();
+}
 
     private boolean isHeldWithout(ReplicaStatus stray, Census census) {
         ReplicaStatus leader = census.leaderOf(stray.shard());

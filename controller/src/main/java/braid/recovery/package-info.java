@@ -4,7 +4,7 @@
  * {@code ShardFinder}, {@code LostRecoveries} and {@code LostMoves} report what the catalog has lost, and {@code Ids}
  * keeps lost ids out of use.
  *
- * <p>May use: protocol, catalog, history, metadata, partition, peer, placement, raft, replication, shard.
+ * <p>May use: protocol, catalog, history, metadata, partition, peer, placement, raft, replication, shard, upkeep.
  */
 @NullMarked
 package braid.recovery;

@@ -1,5 +1,7 @@
 package braid.recovery;
 
+import braid.upkeep.UpkeepProtocol.GetPiece;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +95,22 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
     }
 
+    /** Release 0.5.0 made no such file, and a full disk can make none. */
+    @Test
+    void norOnAFullDiskThatLacksTheFileThatSaysSo() throws IOException {
+        cluster.host(1).disk().delete("no-consent-asked");
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.host(1).disk().fill(100_000);
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"db1:7400", "db1:7500"})
     void aNodeThatWasRemovedMeanwhileCanBeSalvaged(String address) {
@@ -116,27 +134,75 @@ class ConsentTest {
     }
 
     @Test
-    void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
-        cluster.writeNoise("orders", 500);
-        var disk = cluster.host(0).disk();
-        int leader = cluster.node(0).shards().get(0).replica().leader();
-        cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
-        cluster.runFor(5_000);
-        String file = disk.list("history.0.").get(0);
-        Bytes onlySoundCopy = cluster.readFile(1, file);
-        cluster.kill(0, 1, 2);
-        cluster.host(0).restart();
-        cluster.host(0).disk().delete(file);
-        cluster.start(0);
-        cluster.runFor(4_000);
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+    void aStopWithoutAnyRoomIsRememberedForOneStartAndForNoLaterRecovery() throws IOException {
+        cluster.kill(1);
+        var host = cluster.host(1);
+        host.restart();
+        host.disk().delete("no-consent-asked");
+        Comparison lacking = new Comparison(0, 1, 5);
 
-        cluster.start(1);
-        cluster.runFor(30_000);
+        Consent stray = consentOnAFullDisk();
+        assertThat(stray.covers(lacking, 7)).isFalse();
+        cluster.await(stray.askWithoutRoom(7));
 
-        assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
-        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
+        Consent asked = consentOnAFullDisk();
+        assertThat(asked.covers(lacking, 7)).isTrue();
+        assertThat(asked.covers(lacking, 8)).isFalse();
+        assertThat(consentOnAFullDisk().covers(lacking, 7)).isFalse();
     }
+
+    private Consent consentOnAFullDisk() {
+        cluster.host(1).disk().makeRoom();
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        cluster.host(1).disk().fill(0);
+        return new Consent(cluster.host(1));
+    }
+
+    @ParameterizedTest
+@CsvSource({"missing, false", "missing, true", "flipped, false", "flipped, true"})
+void aLeftOutReplicaMendsTheSurvivorsHistoryBeforeItGoes(String damage, boolean hasMore) throws IOException {
+String file = sealedFile();
+Bytes sound = cluster.readFile(1, file);
+writeWithoutNodeZero(hasMore ? new String[] {keyIn(0)} : new String[0]);
+if (damage.equals("missing")) {
+cluster.host(0).disk().delete(file);
+} else {
+cluster.host(0).disk().flipBit(file, sound.length() / 2);
+}
+cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+cluster.start(1);
+cluster.start(2);
+if (hasMore) {
+StoppedNodes.giveUp(cluster, 1, 2);
+}
+
+cluster.awaitStatus(ClusterStatus::healthy);
+assertThat(cluster.readAll("orders")).hasSize(500);
+}
+
+@Test
+void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
+String file = sealedFile();
+Bytes onlySoundCopy = cluster.readFile(1, file);
+cluster.kill(0, 1, 2);
+cluster.host(0).restart();
+cluster.host(0).disk().delete(file);
+cluster.start(0);
+cluster.runFor(4_000);
+cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+cluster.world.network().intercept((from, to, envelope, forward) -> {
+if (!(envelope.message() instanceof GetPiece get && get.shard() == 0)) {
+forward.accept(envelope, 0);
+}
+});
+cluster.start(1);
+cluster.runFor(30_000);
+
+assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
+assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
+}
 
     @Test
     void noneIsNeededForEntriesThatALaterLeaderHadOverruled() {
@@ -269,7 +335,15 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
     }
 
-    private long waitingByTheMetric() {
+    private String sealedFile() {
+cluster.writeNoise("orders", 500);
+int leader = cluster.node(0).shards().get(0).replica().leader();
+cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
+cluster.runFor(5_000);
+return cluster.host(0).disk().list("history.0.").get(0);
+}
+
+private long waitingByTheMetric() {
         return cluster.node(0).context().counters().read().stream()
                 .filter(counter -> counter.name().equals("nodes_awaiting_consent"))
                 .findAny()

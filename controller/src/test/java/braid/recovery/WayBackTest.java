@@ -59,6 +59,25 @@ class WayBackTest {
         assertThat(cluster.readAll("orders")).hasSize(101);
     }
 
+    /** Without the file of comparisons, the nodes are as if they had been killed just before their stop. */
+    @Test
+    void aConsentThatNoStopOrRefusalHasAskedForGivesUpNoTable() throws IOException {
+        fork(this::makeTable);
+        leaveFile("accept-recovery", 0, 1);
+        cluster.host(0).disk().delete("left-out");
+        cluster.host(1).disk().delete("left-out");
+        restart(0, 1);
+
+        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
+                .hasMessageContaining("payments");
+
+        cluster.kill(0, 1);
+        leaveFile("accept-recovery", 0, 1);
+        restart(0, 1);
+        cluster.await(ForcedRecovery.ofAll(admin(0)));
+        assertThat(cluster.readAll("orders")).hasSize(101);
+    }
+
     @Test
     void theWayBackForAWholeClusterIsRecordedAsARestore() throws IOException {
         fork(this::writeLate);

@@ -1,5 +1,7 @@
 package braid.history;
 
+import java.util.concurrent.Callable;
+import java.util.Set;
 import braid.history.WindowEncoder.Logged;
 import braid.journal.RecordAddress;
 import braid.link.Futures;
@@ -237,8 +239,7 @@ public final class History {
 
     /** Says that the file named by a stamp, which reaches another, is sound again. */
     public void onRepaired(long stamp, long through) {
-        damage.remove(stamp);
-        damage.subSet(stamp, Math.max(stamp, through)).clear();
+        forget(damage.subSet(stamp, Math.max(stamp + 1, through)));
         noteGaps();
     }
 
@@ -254,8 +255,7 @@ public final class History {
     }
 
     public void delete() {
-        deleted = true;
-        damage.clear();
+        deleted = true; forget(damage);
         sealer.abandon();
         inventory.deleteAll();
         archive.onDeleted(this);
@@ -307,8 +307,10 @@ public final class History {
                 } else if (deleted || used.edition() != edition || used.trimmedThrough() != trimmedThrough()) {
                     return guarded(job); // The file may have gone for a good reason.
                 }
-                noteDamage(found);
-                return Futures.refused(
+                if (noteDamage(found)) {
+onWriter(() -> writer.markDamaged(found.stamp()));
+}
+return Futures.refused(
                         ErrorCode.UNAVAILABLE,
                         "This node's history of shard %d is damaged, and is being repaired from another replica (%s)."
                                 .formatted(shard, found.getMessage()));
@@ -349,7 +351,7 @@ public final class History {
                 .thenAccept(lost -> lost.forEach(this::addDamage))
                 .thenCompose(noted -> archive.writer(shard).submit(() -> writer.repairsBegun(trimmedThrough)))
                 .thenAccept(starts ->
-                        starts.forEach(start -> addDamage(new DamageException(start, "a repair was cut short"))));
+                        starts.forEach(start -> addDamage(new DamageException(start, "it was not mended before the node stopped"))));
         Futures.whenDone(archive.loop(), checked, noted -> checkedAtStart = true, archive.loop()::fail);
     }
 
@@ -361,11 +363,28 @@ public final class History {
         }
     }
 
-    private void noteDamage(DamageException found) {
-        if (damage.size() < MAX_NOTED_DAMAGE) {
-            addDamage(found);
-        }
-    }
+    /** Returns whether that is news. */
+private boolean noteDamage(DamageException found) {
+int known = damage.size();
+if (known < MAX_NOTED_DAMAGE) {
+addDamage(found);
+}
+return damage.size() > known;
+}
+
+private void forget(Set<Long> mended) {
+for (long stamp : mended) {
+onWriter(() -> {
+writer.endRepair(stamp);
+return true;
+});
+}
+mended.clear();
+}
+
+private void onWriter(Callable<Boolean> job) {
+Futures.whenDone(archive.loop(), archive.writer(shard).submit(job), done -> {}, archive.loop()::fail);
+}
 
     private void addDamage(DamageException found) {
         if (!deleted && damage.add(found.stamp())) {

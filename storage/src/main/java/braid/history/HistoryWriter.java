@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryWriter {
     private static final Pattern START = Pattern.compile("[0-7][0-9a-f]{15}");
 
-    /** Goes before a history file's name, for an empty file that says that it is being repaired. */
+    /** Goes before a history file's name, for an empty file that says that it is damaged, or its repair is not finished. */
     private static final String REPAIRING = "repairing.";
 
     /** Something to write to a file. */
@@ -71,7 +71,18 @@ final class HistoryWriter {
         return true;
     }
 
-    void endRepair(long start) throws IOException {
+    /** Stores what no check at the next start would find. Returns false if there is no room even for that. */
+boolean markDamaged(long start) throws IOException {
+try {
+beginRepair(start);
+} catch (Disk.FullException noRoom) {
+return false;
+}
+disk.syncFolder();
+return true;
+}
+
+void endRepair(long start) throws IOException {
         disk.delete(REPAIRING + HistoryFile.name(shard, start));
     }
 
