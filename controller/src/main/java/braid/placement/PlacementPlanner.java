@@ -55,7 +55,7 @@ public final class PlacementPlanner {
      * Makes a planner for one round.
      *
      * @param isFit whether a node is up and has room on its disk
-     * @param isLed whether a shard has a leader
+     * @param isLed whether a shard has a leader, and history that can be copied
      * @param hasFilled whether a copy has lately filled a node's disk. It has room again once that copy is given up.
      */
     public PlacementPlanner(

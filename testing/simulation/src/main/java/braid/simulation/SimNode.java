@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 

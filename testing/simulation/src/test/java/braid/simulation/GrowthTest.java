@@ -199,7 +199,8 @@ class GrowthTest extends Story {
 
     /** The second start finds a journal in which the damage no longer shows. */
     private void assertWaitsForTheOthers() {
-        cluster.createTable("payroll", 4, "");
+        writer = new SimWriter(cluster); // The earlier clients know only the first node.
+cluster.remember(world.await(cluster.client(cluster.newHost("admin")).admin().createTable("payroll", 4)));
         save(20, i -> "without the first " + i);
         cutFromPeers(node(0));
         for (int start = 0; start < 2; start++) {

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.replication.ReplicaStatus;
+import braid.testing.SimDisk;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -66,7 +69,23 @@ class OldProcessTest extends Story {
                 .hasSize(90);
     }
 
-    private void befall(Peer peer) {
+    @Test
+void theNewProcessCountsOnlyOnceAPeerWouldRememberIt() {
+start(3, 3, 30, 1);
+settle();
+network.isolate(node(2).name());
+pass(2);
+SimDisk.Image folder = node(2).host.disk().copy();
+List.of(0, 1).forEach(peer -> node(peer).host.disk().setStalled(true));
+node(2).moveTo(cluster.newHost("spare"), true, folder);
+pass(4);
+assertThat(node(2).node().shards().replicas().statuses()).noneMatch(ReplicaStatus::trusted);
+
+node(1).host.disk().setStalled(false);
+save(30, i -> "afterwards" + i);
+}
+
+private void befall(Peer peer) {
         switch (peer) {
             case RUNS_ON -> {}
             case RESTARTS -> node(1).restart();
