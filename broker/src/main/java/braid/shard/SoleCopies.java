@@ -1,7 +1,7 @@
 package braid.shard;
 
 import java.util.function.Predicate;
-import braid.replication.LostCommits.Extent;
+
 import braid.catalog.Schema;
 import braid.host.Disk;
 import braid.model.BraidException;
@@ -18,10 +18,12 @@ import org.slf4j.LoggerFactory;
 final class SoleCopies {
     private static final Logger LOG = LoggerFactory.getLogger(SoleCopies.class);
 
-    /** The files by which an operator lets one start go ahead: without what follows the damage, or without anything. */
+    /** The files by which an operator lets one start go ahead: without what follows the damage, or without whole shards. */
 private static final String CONSENT = "accept-loss";
 
 private static final String CONSENT_TO_ALL = "accept-total-loss";
+private static final String WAY_ON = "Or, to give up all that follows the damage, create an empty file named " + CONSENT
++ " in the data folder, start the node, and run 'braid cluster recover --restored --force'.";
 
     private SoleCopies() {}
 
@@ -34,37 +36,42 @@ static List<Integer> requireWhole(NodeContext context) throws IOException {
 Disk disk = context.host().disk();
 List<Integer> alone = List.of(context.self());
 List<Integer> sole = shardsWhere(context, holding -> holding.nodes().equals(alone));
-Extent lost = LostCommits.of(context.self(), sole, disk);
+LostCommits lost = LostCommits.find(context.self(), sole, disk);
 List<String> given = disk.list("accept-").stream().filter(List.of(CONSENT, CONSENT_TO_ALL)::contains).toList();
-if (lost != Extent.NONE && !given.contains(lost == Extent.ALL ? CONSENT_TO_ALL : CONSENT)) {
-throw refusal(sole, lost);
+if (lost != null) {
+List<Integer> left = lost.shardsLeft();
+List<Integer> gone = shardsWhere(context, holding -> holding.voters().equals(alone) && !left.contains(holding.shard()));
+boolean total = left.isEmpty() || !gone.isEmpty();
+if (!given.contains(CONSENT_TO_ALL) && (total || given.isEmpty())) {
+throw refusal(sole, total ? wayOnWithout(gone) : WAY_ON);
+}
 }
 if (given.isEmpty()) {
 return List.of();
 }
 LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
 Anchor.markRestored(disk);
-if (lost != Extent.NONE) {
-LostCommits.giveUp(disk);
+if (lost != null) { lost.giveUp(context.host());
 }
 for (String consent : given) {
 disk.delete(consent);
 }
 disk.syncFolder();
-return shardsWhere(context, holding -> lost != Extent.NONE && !holding.voters().equals(alone));
+return shardsWhere(context, holding -> lost != null && !holding.voters().equals(alone));
 }
 
 private static List<Integer> shardsWhere(NodeContext context, Predicate<Schema.Holding> test) {
 return context.catalog().all(Schema.HOLDING, "").stream().filter(test).map(Schema.Holding::shard).toList();
 }
 
-private static BraidException refusal(List<Integer> sole, Extent lost) {
-String wayOn = lost == Extent.ALL
-? "The damage leaves the node no log at all, so starting would lose EVERY change and group, also the changes in sound"
-+ " history files. To give them all up, copy the data folder, create an empty file named " + CONSENT_TO_ALL
-+ " in it, start the node, and run 'braid cluster recover all'."
-: "Or, to give up all that follows the damage, create an empty file named " + CONSENT
-+ " in the data folder, start the node, and run 'braid cluster recover --restored --force'.";
+private static String wayOnWithout(List<Integer> gone) {
+return ("No log is left of %s, so starting would lose ALL their changes and groups, also the changes in sound history files,"
++ " and of the other shards what follows the damage. To give that up, copy the data folder, create an empty file named %s in it, and start the node."
++ " Then run 'braid cluster recover all', and after that 'braid cluster recover --restored --force'.")
+.formatted(gone.isEmpty() ? "its shards" : Words.shards(gone), CONSENT_TO_ALL);
+}
+
+private static BraidException refusal(List<Integer> sole, String wayOn) {
 return new BraidException(
 ErrorCode.CONFLICT,
 ("A file of the journal is damaged or missing, and this node has the only copy of %s: starting could lose"

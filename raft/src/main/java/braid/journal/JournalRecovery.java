@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMark mark) {
     private static final Logger LOG = LoggerFactory.getLogger(JournalRecovery.class);
+private static final String NEXT_NAME = "salvaged.journal.next";
 
     static JournalRecovery of(Disk disk) throws IOException {
         return of(disk, true);
@@ -46,7 +47,7 @@ if (mark.onlyCopy() && !mark.isReachedBy(live)) {
             }
             for (String name : unreadable) {
                 LOG.warn("A part of {} cannot be read, so the file is replaced. Check the disk.", name);
-                UnreadablePages.replace(disk, name, "salvaged.journal.next");
+                UnreadablePages.replace(disk, name, NEXT_NAME);
             }
             return of(disk, false);
         }
@@ -104,7 +105,31 @@ return false;
 }
 }
 
-    /** Takes out an unused file that history does not point into. */
+    /** Writes a segment that needs none of the others, so that the next start finds just these records. */
+static void beginAgain(Disk disk, List<Bytes> records, int salt) throws IOException {
+List<StoredSegment> found = new ArrayList<>();
+List<SegmentFile> unused = new ArrayList<>();
+scan(disk, found, unused);
+close(found, unused);
+long number = 1 + found.stream().mapToLong(StoredSegment::number).max().orElse(0);
+SegmentFile place = Spares.create(disk);
+place.file().close();
+disk.delete(NEXT_NAME);
+SegmentFile next = SegmentFile.open(disk, NEXT_NAME);
+SegmentWrite write = new SegmentWrite(next, new SegmentHeader(number, number, salt), 0);
+records.forEach(record -> write.add(Frame.DATA, List.of(record)));
+try {
+if (!write.save()) {
+throw new IOException("There is no room to write the journal's sound records again. Free some.");
+}
+} finally {
+next.file().close();
+}
+disk.rename(NEXT_NAME, place.name());
+disk.syncFolder();
+}
+
+/** Takes out an unused file that history does not point into. */
     @Nullable
     SegmentFile takeSpare() {
         SegmentFile spare =

@@ -1,5 +1,9 @@
 package braid.replication;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import braid.host.Host;
 import braid.host.Disk;
 import braid.journal.Inspection;
 import braid.journal.Journal;
@@ -18,86 +22,67 @@ import java.util.TreeMap;
  * records show most damage: an only voter commits an entry once it is on its disk, and each later entry's record notes that.
  */
 public final class LostCommits {
-    /** What opening a journal would drop of the entries that may have no other copy. */
-    public enum Extent {
-        NONE,
-        /** Those that follow the damage, if there are any. */
-        TAIL,
-        /** Every log, with its checkpoint. */
-        ALL
-    }
+    private final int node;
+private final Map<Integer, LogRemains> kept = new TreeMap<>();
+private final Map<Integer, LogRemains> cutOff = new TreeMap<>();
 
-    private record MembersAt(long index, Members members) {}
+private LostCommits(int node) {
+this.node = node;
+}
 
-    private final Map<Integer, Long> lastKept = new TreeMap<>();
-    private final Map<Integer, MembersAt> members = new TreeMap<>();
-    private final Map<Integer, Long> committed = new TreeMap<>();
+/**
+ * Returns null unless opening a node's journal could drop committed entries that have no other copy. Blocks.
+ *
+ * @param shards known to have no voter but this node, and of which at least one has been started
+ */
+public static @Nullable LostCommits find(int node, List<Integer> shards, Disk disk) throws IOException {
+if (shards.isEmpty() && Inspection.isShared(disk)) {
+return null;
+}
+LostCommits found = new LostCommits(node);
+Inspection.End end = Inspection.run(disk, bytes -> add(bytes, found.kept), bytes -> add(bytes, found.cutOff));
+boolean mayBeCut = switch (end) {
+case WHOLE -> false;
+case CUT -> true;
+case UNKNOWN -> !shards.isEmpty() || !found.onlyCopiesIn(found.kept).isEmpty();
+};
+return mayBeCut || shards.stream().anyMatch(found::hasLost) ? found : null;
+}
 
-    private LostCommits() {}
+/** Returns the shards of which {@link #giveUp} keeps what precedes the damage. Of the others it keeps nothing. */
+public List<Integer> shardsLeft() {
+return kept.isEmpty() ? onlyCopiesIn(cutOff) : shardsIn(kept, log -> log.lastIndex() > 0);
+}
 
-    /**
-     * Looks at a node's journal, and changes nothing. Blocks.
-     *
-     * @param shards known to have no voter but this node, and of which at least one has been started
-     */
-    public static Extent of(int node, List<Integer> shards, Disk disk) throws IOException {
-        if (shards.isEmpty() && Inspection.isShared(disk)) {
-            return Extent.NONE;
-        }
-        LostCommits found = new LostCommits();
-        boolean mayBeCut = switch (Inspection.run(disk, found::onKept, found::onCutOff)) {
-            case WHOLE -> false;
-            case CUT -> true;
-            case UNKNOWN -> !shards.isEmpty() || found.hasOnlyVoter(node);
-        };
-        if (!mayBeCut && shards.stream().noneMatch(found::hasLost)) {
-            return Extent.NONE;
-        }
-        return found.lastKept.isEmpty() ? Extent.ALL : Extent.TAIL;
-    }
+/** Lets the journal be opened. If no beginning of it is left, the only copies' sound records are written again. Blocks. */
+public void giveUp(Host host) throws IOException {
+Journal.acceptLoss(
+host,
+shardsLeft().stream()
+.filter(shard -> kept.isEmpty())
+.flatMap(shard -> requireNonNull(cutOff.get(shard)).asRecords(shard, node).stream())
+.map(record -> Records.encode(Stored.class, record))
+.toList());
+}
 
-    /** Lets the journal be opened without them. Blocks. */
-    public static void giveUp(Disk disk) throws IOException {
-        Journal.acceptLoss(disk);
-    }
+/** Copies the record, which would otherwise keep its whole segment in memory. */
+private static void add(Bytes bytes, Map<Integer, LogRemains> logs) {
+Stored record = Records.decode(Stored.class, Bytes.of(bytes.copy()));
+if (!(record instanceof Stored.Met)) {
+logs.computeIfAbsent(record.shard(), shard -> new LogRemains()).add(record);
+}
+}
 
-    private void onKept(Bytes bytes) {
-        Stored record = Records.decode(Stored.class, bytes);
-        if (record instanceof Stored.Met) {
-            return;
-        }
-        long index = 0;
-        if (record instanceof Stored.Entries more) {
-            for (Entry entry : more.entries()) {
-                index = entry.index();
-                if (entry.members() != null) {
-                    onMembers(record.shard(), new MembersAt(index, entry.members()));
-                }
-            }
-        } else if (record instanceof Stored.Saved saved) {
-            index = saved.checkpoint().index();
-            onMembers(record.shard(), new MembersAt(index, saved.checkpoint().members()));
-        } else if (record instanceof Stored.Removed) {
-            members.remove(record.shard());
-        }
-        lastKept.merge(record.shard(), index, Math::max);
-    }
+private List<Integer> onlyCopiesIn(Map<Integer, LogRemains> logs) {
+return shardsIn(logs, log -> log.hasOnlyVoter(node));
+}
 
-    private void onMembers(int shard, MembersAt named) {
-        members.merge(shard, named, (earlier, later) -> earlier.index > later.index ? earlier : later);
-    }
+private static List<Integer> shardsIn(Map<Integer, LogRemains> logs, Predicate<LogRemains> test) {
+return logs.entrySet().stream().filter(each -> test.test(each.getValue())).map(Map.Entry::getKey).toList();
+}
 
-    private void onCutOff(Bytes bytes) {
-        if (Records.decode(Stored.class, bytes) instanceof Stored.Entries more) {
-            committed.merge(more.shard(), more.commit(), Math::max);
-        }
-    }
-
-    private boolean hasOnlyVoter(int node) {
-        return members.values().stream().anyMatch(last -> last.members.isOnlyVoter(node));
-    }
-
-    private boolean hasLost(int shard) {
-        return lastKept.isEmpty() || committed.getOrDefault(shard, 0L) > lastKept.getOrDefault(shard, 0L);
-    }
+private boolean hasLost(int shard) {
+LogRemains none = new LogRemains();
+return kept.isEmpty() || cutOff.getOrDefault(shard, none).commit() > kept.getOrDefault(shard, none).lastIndex();
+}
 }

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,7 +48,7 @@ class SoleCopyTest extends Story {
         saveTheValuesAndStop();
         disk.flipBit("journal-0", 26);
 
-assertRefusesToStart("accept-total-loss");
+assertRefusesToStart();
     }
 
     @ParameterizedTest
@@ -110,31 +113,44 @@ disk.syncFolder();
 assertRefusesToStart();
 }
 
-@Test
-void consentToWhatFollowsTheDamageIsNoneToTheLossOfEverything() throws IOException {
+/** After a purge the journal begins with each shard's checkpoint, and no earlier state of it is left to go back to. */
+@ParameterizedTest
+@MethodSource("twentieths")
+void aPurgedJournalLosesNoShardThatTheRefusalHasNotNamed(int twentieth) throws IOException {
 saveTheValuesAndStop();
-disk.flipBit("journal-0", 26);
+node(0).restart();
+pass(70);
+crash();
+String file = newestFile();
+int filled = contentOf(file).replace('\0', ' ').stripTrailing().length();
+disk.flipBit(file, filled * twentieth / 20);
+String refusal = catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
 disk.create("accept-loss").close();
 disk.syncFolder();
-
-assertRefusesToStart("accept-total-loss");
-}
-
-@Test
-void anOperatorCanGiveUpEverything() throws IOException {
-saveTheValuesAndStop();
-disk.flipBit("journal-0", 26);
+if (refusal.contains("No log is left")) {
+assertThatThrownBy(() -> Node.start(restarted(), node(0).config)).hasMessage(refusal);
 disk.create("accept-total-loss").close();
 disk.syncFolder();
+}
 
 node(0).restart();
 pass(4);
+if (refusal.contains("recover all")) {
 world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+}
+world.await(cluster.operator.admin().recordRestore());
 awaitHealth();
 
-world.await(cluster.client(cluster.newHost("new")).writer().put("orders", keyIn(0), "later"));
-assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())).hasSize(1);
+assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+.extracting(change -> change.value().text())
+.containsExactlyElementsOf(IntStream.range(0, VALUES.size())
+.filter(i -> !refusal.contains("No log is left of shard " + i % 2 + ","))
+.mapToObj(VALUES::get).toList());
 assertThat(disk.list("accept-")).isEmpty();
+}
+
+static IntStream twentieths() {
+return IntStream.range(0, 20);
 }
 
 @Test
