@@ -111,7 +111,7 @@ public final class Shards {
                 this::create,
                 context.config().tuning().windowBytes());
         outgrown.forEach(replicas::markOutgrown);
-anchor.start(replicas);
+        anchor.start(replicas);
         context.catalog().onChange(this::holdOrRelease);
         replicas.keptSegments()
                 .allow(

@@ -1,7 +1,5 @@
 package braid.shard;
 
-import java.util.function.Predicate;
-
 import braid.catalog.Schema;
 import braid.host.Disk;
 import braid.model.BraidException;
@@ -11,6 +9,7 @@ import braid.peer.NodeContext;
 import braid.replication.LostCommits;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,63 +18,70 @@ final class SoleCopies {
     private static final Logger LOG = LoggerFactory.getLogger(SoleCopies.class);
 
     /** The files by which an operator lets one start go ahead: without what follows the damage, or without whole shards. */
-private static final String CONSENT = "accept-loss";
+    private static final String CONSENT = "accept-loss";
 
-private static final String CONSENT_TO_ALL = "accept-total-loss";
-private static final String WAY_ON = "Or, to give up all that follows the damage, create an empty file named " + CONSENT
-+ " in the data folder, start the node, and run 'braid cluster recover --restored --force'.";
+    private static final String CONSENT_TO_ALL = "accept-total-loss";
+    private static final String WAY_ON = "Or, to give up all that follows the damage, create an empty file named "
+            + CONSENT + " in the data folder, start the node, and run 'braid cluster recover --restored --force'.";
 
     private SoleCopies() {}
 
     /**
- * Refuses if opening the journal would drop what was acknowledged. Blocks.
- *
- * @return if an operator has let it be cut, the shards that may have gained voters in what is lost
- */
-static List<Integer> requireWhole(NodeContext context) throws IOException {
-Disk disk = context.host().disk();
-List<Integer> alone = List.of(context.self());
-List<Integer> sole = shardsWhere(context, holding -> holding.nodes().equals(alone));
-LostCommits lost = LostCommits.find(context.self(), sole, disk);
-List<String> given = disk.list("accept-").stream().filter(List.of(CONSENT, CONSENT_TO_ALL)::contains).toList();
-if (lost != null) {
-List<Integer> left = lost.shardsLeft();
-List<Integer> gone = shardsWhere(context, holding -> holding.voters().equals(alone) && !left.contains(holding.shard()));
-boolean total = left.isEmpty() || !gone.isEmpty();
-if (!given.contains(CONSENT_TO_ALL) && (total || given.isEmpty())) {
-throw refusal(sole, total ? wayOnWithout(gone) : WAY_ON);
-}
-}
-if (given.isEmpty()) {
-return List.of();
-}
-LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
-Anchor.markRestored(disk);
-if (lost != null) { lost.giveUp(context.host());
-}
-for (String consent : given) {
-disk.delete(consent);
-}
-disk.syncFolder();
-return shardsWhere(context, holding -> lost != null && !holding.voters().equals(alone));
-}
+     * Refuses if opening the journal would drop what was acknowledged. Blocks.
+     *
+     * @return if an operator has let it be cut, the shards that may have gained voters in what is lost
+     */
+    static List<Integer> requireWhole(NodeContext context) throws IOException {
+        Disk disk = context.host().disk();
+        List<Integer> alone = List.of(context.self());
+        List<Integer> sole = shardsWhere(context, holding -> holding.nodes().equals(alone));
+        LostCommits lost = LostCommits.find(context.self(), sole, disk);
+        List<String> given = disk.list("accept-").stream()
+                .filter(List.of(CONSENT, CONSENT_TO_ALL)::contains)
+                .toList();
+        if (lost != null) {
+            List<Integer> left = lost.shardsLeft();
+            List<Integer> gone =
+                    shardsWhere(context, holding -> holding.voters().equals(alone) && !left.contains(holding.shard()));
+            boolean total = left.isEmpty() || !gone.isEmpty();
+            if (!given.contains(CONSENT_TO_ALL) && (total || given.isEmpty())) {
+                throw refusal(sole, total ? wayOnWithout(gone) : WAY_ON);
+            }
+        }
+        if (given.isEmpty()) {
+            return List.of();
+        }
+        LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
+        Anchor.markRestored(disk);
+        if (lost != null) {
+            lost.giveUp(context.host());
+        }
+        for (String consent : given) {
+            disk.delete(consent);
+        }
+        disk.syncFolder();
+        return shardsWhere(context, holding -> lost != null && !holding.voters().equals(alone));
+    }
 
-private static List<Integer> shardsWhere(NodeContext context, Predicate<Schema.Holding> test) {
-return context.catalog().all(Schema.HOLDING, "").stream().filter(test).map(Schema.Holding::shard).toList();
-}
+    private static List<Integer> shardsWhere(NodeContext context, Predicate<Schema.Holding> test) {
+        return context.catalog().all(Schema.HOLDING, "").stream()
+                .filter(test)
+                .map(Schema.Holding::shard)
+                .toList();
+    }
 
-private static String wayOnWithout(List<Integer> gone) {
-return ("No log is left of %s, so starting would lose ALL their changes and groups, also the changes in sound history files,"
-+ " and of the other shards what follows the damage. To give that up, copy the data folder, create an empty file named %s in it, and start the node."
-+ " Then run 'braid cluster recover all', and after that 'braid cluster recover --restored --force'.")
-.formatted(gone.isEmpty() ? "its shards" : Words.shards(gone), CONSENT_TO_ALL);
-}
+    private static String wayOnWithout(List<Integer> gone) {
+        return ("No log is left of %s, so starting would lose ALL their changes and groups, also the changes in sound history files,"
+                        + " and of the other shards what follows the damage. To give that up, copy the data folder, create an empty file named %s in it, and start the node."
+                        + " Then run 'braid cluster recover all', and after that 'braid cluster recover --restored --force'.")
+                .formatted(gone.isEmpty() ? "its shards" : Words.shards(gone), CONSENT_TO_ALL);
+    }
 
-private static BraidException refusal(List<Integer> sole, String wayOn) {
-return new BraidException(
-ErrorCode.CONFLICT,
-("A file of the journal is damaged or missing, and this node has the only copy of %s: starting could lose"
-+ " acknowledged writes. Nothing was changed. Restore a backup of the data folder. %s")
-.formatted(sole.isEmpty() ? "some shards" : Words.shards(sole), wayOn));
-}
+    private static BraidException refusal(List<Integer> sole, String wayOn) {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("A file of the journal is damaged or missing, and this node has the only copy of %s: starting could lose"
+                                + " acknowledged writes. Nothing was changed. Restore a backup of the data folder. %s")
+                        .formatted(sole.isEmpty() ? "some shards" : Words.shards(sole), wayOn));
+    }
 }

@@ -1,12 +1,9 @@
 package braid.upkeep;
 
-import braid.upkeep.UpkeepProtocol.OfferFiles;
-import java.util.ArrayList;
-import java.util.Map;
-import braid.history.History;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.Copies;
+import braid.history.History;
 import braid.history.Manifest;
 import braid.history.Outline;
 import braid.link.Futures;
@@ -16,9 +13,12 @@ import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
+import braid.upkeep.UpkeepProtocol.OfferFiles;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -29,10 +29,11 @@ import java.util.stream.Stream;
 final class Copier {
     private final NodeContext context;
     private final CopyPace pace;
-private final Offers offers;
+    private final Offers offers;
     private long bytesCopied;
 
-    Copier(NodeContext context, Offers offers) { this.offers = offers;
+    Copier(NodeContext context, Offers offers) {
+        this.offers = offers;
         this.context = context;
         this.pace = new CopyPace(context.loop());
     }
@@ -54,20 +55,20 @@ private final Offers offers;
     }
 
     /**
- * Checks every part of the file that follows a stamp, and replaces the unsound. Returns the file's last stamp.
- *
- * @param mayBeSound whether it is worth trying this replica's own outline last, which finishes a file that has all its parts
- */
-CompletableFuture<Long> repair(Shard shard, long stamp, boolean mayBeSound) {
-History history = shard.logs().history();
-Map<Integer, OfferFiles> offered = offers.to(history);
-List<Integer> sources = new ArrayList<>(others(shard));
-offered.keySet().stream().filter(node -> !sources.contains(node)).forEach(sources::add);
-if (mayBeSound || !offered.isEmpty()) {
-sources.add(context.self());
-}
-return new Job(shard, history.durable(), sources, offered, true).fileAfter(stamp, 0);
-}
+     * Checks every part of the file that follows a stamp, and replaces the unsound. Returns the file's last stamp.
+     *
+     * @param mayBeSound whether it is worth trying this replica's own outline last, which finishes a file that has all its parts
+     */
+    CompletableFuture<Long> repair(Shard shard, long stamp, boolean mayBeSound) {
+        History history = shard.logs().history();
+        Map<Integer, OfferFiles> offered = offers.to(history);
+        List<Integer> sources = new ArrayList<>(others(shard));
+        offered.keySet().stream().filter(node -> !sources.contains(node)).forEach(sources::add);
+        if (mayBeSound || !offered.isEmpty()) {
+            sources.add(context.self());
+        }
+        return new Job(shard, history.durable(), sources, offered, true).fileAfter(stamp, 0);
+    }
 
     private List<Integer> others(Shard shard) {
         return shard.replica().members().voters().stream()
@@ -78,18 +79,18 @@ return new Job(shard, history.durable(), sources, offered, true).fileAfter(stamp
     private final class Job {
         private final int shard;
         private final History history;
-private final Copies copies;
+        private final Copies copies;
         private final Manifest manifest;
         private final List<Integer> sources;
         private final Map<Integer, OfferFiles> offered;
-private final FileAges ages;
+        private final FileAges ages;
         private final boolean isRepair;
 
         Job(Shard shard, Manifest manifest, List<Integer> sources, Map<Integer, OfferFiles> offered, boolean isRepair) {
             this.shard = shard.id();
             this.history = shard.logs().history();
-this.copies = history.copies();
-this.offered = offered;
+            this.copies = history.copies();
+            this.offered = offered;
             this.manifest = manifest;
             this.sources = sources;
             this.ages = new FileAges(context, history.clock(), shard.id(), sources);
@@ -108,10 +109,11 @@ this.offered = offered;
                 return Futures.refused(ErrorCode.UNAVAILABLE, "Shard " + shard + " has no other replica.");
             }
             int node = sources.get(source);
-OfferFiles offer = offered.get(node);
+            OfferFiles offer = offered.get(node);
             return context.peers()
                     .call(node, new GetOutline(shard, stamp))
-                    .thenCompose(reply -> file(node, offer == null ? reply.outline() : Offers.sharedPart(reply.outline(), offer, history)))
+                    .thenCompose(reply -> file(
+                            node, offer == null ? reply.outline() : Offers.sharedPart(reply.outline(), offer, history)))
                     .exceptionallyCompose(
                             error -> Futures.cause(error) instanceof BraidException && source + 1 < sources.size()
                                     ? fileAfter(stamp, source + 1)

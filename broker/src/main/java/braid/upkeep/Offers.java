@@ -31,7 +31,9 @@ final class Offers {
 
     private static final class Open {
         final Map<Integer, Heard> byNode = new TreeMap<>();
-        @Nullable CompletableFuture<Boolean> checked;
+
+        @Nullable
+        CompletableFuture<Boolean> checked;
     }
 
     private final Loop loop;
@@ -59,8 +61,11 @@ final class Offers {
     }
 
     void round() {
-        open.values().forEach(offers -> offers.byNode.values().removeIf(each -> loop.nowMicros() - each.atMicros > LIFE_MICROS));
-        open.values().removeIf(offers -> offers.byNode.isEmpty() && (offers.checked == null || offers.checked.isDone()));
+        open.values()
+                .forEach(offers ->
+                        offers.byNode.values().removeIf(each -> loop.nowMicros() - each.atMicros > LIFE_MICROS));
+        open.values()
+                .removeIf(offers -> offers.byNode.isEmpty() && (offers.checked == null || offers.checked.isDone()));
     }
 
     /** Returns the offers by node. */
@@ -75,7 +80,9 @@ final class Offers {
         if (offer.appliedNoMore()) {
             return theirs;
         }
-        long[] ends = Arrays.stream(theirs.windowEnds()).filter(end -> end <= offer.shared()).toArray();
+        long[] ends = Arrays.stream(theirs.windowEnds())
+                .filter(end -> end <= offer.shared())
+                .toArray();
         long last = ends.length == 0 ? theirs.start() : ends[ends.length - 1];
         if (last == own.nextStartAfter(theirs.start()) && theirs.ended() && last == theirs.through()) {
             return theirs;

@@ -1,14 +1,14 @@
 package braid.upkeep;
 
-import java.util.HashMap;
-import java.util.Map;
 import braid.history.History;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -22,11 +22,11 @@ final class Repair {
     private final Shards shards;
     private final Copier copier;
     private final Set<Integer> underWay = new HashSet<>();
-    
-/** By shard, the stamps before the files that could not be mended in the last round. */
-private final Map<Integer, Set<Long>> failed = new HashMap<>();
 
-private long count;
+    /** By shard, the stamps before the files that could not be mended in the last round. */
+    private final Map<Integer, Set<Long>> failed = new HashMap<>();
+
+    private long count;
 
     Repair(NodeContext context, Shards shards, Copier copier) {
         this.context = context;
@@ -49,7 +49,7 @@ private long count;
             List<Long> damage = shard.logs().history().damage();
             if (!damage.isEmpty() && underWay.add(shard.id())) {
                 mend(shard, damage, new HashSet<>());
-}
+            }
         }
     }
 
@@ -57,7 +57,7 @@ private long count;
     private void mend(Shard shard, List<Long> damage, Set<Long> failing) {
         if (damage.isEmpty() || shards.get(shard.id()) != shard) {
             underWay.remove(shard.id());
-failed.put(shard.id(), failing);
+            failed.put(shard.id(), failing);
             return;
         }
         History history = shard.logs().history();
@@ -67,7 +67,10 @@ failed.put(shard.id(), failing);
         Futures.whenDone(
                 context.loop(),
                 retained < history.durable().through()
-                        ? copier.repair(shard, retained, !failed.getOrDefault(shard.id(), Set.of()).contains(retained))
+                        ? copier.repair(
+                                shard,
+                                retained,
+                                !failed.getOrDefault(shard.id(), Set.of()).contains(retained))
                         : CompletableFuture.completedFuture(retained),
                 through -> {
                     count++;
@@ -75,6 +78,9 @@ failed.put(shard.id(), failing);
                     LOG.info("The history of shard {} is sound again after stamp {}", shard.id(), stamp);
                     next.run();
                 },
-                refusal -> { failing.add(retained); next.run(); });
+                refusal -> {
+                    failing.add(retained);
+                    next.run();
+                });
     }
 }

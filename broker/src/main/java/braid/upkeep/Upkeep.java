@@ -21,6 +21,7 @@ import braid.upkeep.UpkeepProtocol.EndedFiles;
 import braid.upkeep.UpkeepProtocol.GetEndedFiles;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
+import braid.upkeep.UpkeepProtocol.OfferFiles;
 import braid.upkeep.UpkeepProtocol.Outlined;
 import braid.upkeep.UpkeepProtocol.Piece;
 import braid.wire.Bytes;
@@ -33,12 +34,12 @@ public final class Upkeep implements Shards.Fetcher {
 
     private final NodeContext context;
     private final Offers offers;
-private final Copier copier;
+    private final Copier copier;
 
     public Upkeep(NodeContext context) {
         this.context = context;
         this.offers = new Offers(context.loop());
-this.copier = new Copier(context, offers);
+        this.copier = new Copier(context, offers);
     }
 
     public void start(Shards shards) {
@@ -49,7 +50,7 @@ this.copier = new Copier(context, offers);
         Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(Retention.ROUND_MICROS, () -> {
             offers.round();
-repair.round();
+            repair.round();
             scrub.round();
             cleaner.round();
             retention.round();
@@ -83,8 +84,11 @@ repair.round();
                         (link, get) -> CompletableFuture.completedFuture(new EndedFiles(
                                 history(shards, get.shard()).endedFiles(),
                                 shards.storage().clock().millis())));
-        context.dispatcher().serve(OfferFiles.class, (link, offer) -> offers.onOffer(link.node(), offer, history(shards, offer.shard())));
-context.counters().add("history_copied_bytes_total", copier::bytesCopied);
+        context.dispatcher()
+                .serve(
+                        OfferFiles.class,
+                        (link, offer) -> offers.onOffer(link.node(), offer, history(shards, offer.shard())));
+        context.counters().add("history_copied_bytes_total", copier::bytesCopied);
 
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);

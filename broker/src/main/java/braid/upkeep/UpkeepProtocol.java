@@ -1,8 +1,8 @@
 package braid.upkeep;
 
-import braid.link.LinkProtocol.Done;
 import braid.history.Outline;
 import braid.history.StoredFile;
+import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -34,13 +34,14 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     @Tag(111)
     public record EndedFiles(List<StoredFile> files, long nowMillis) implements Message {}
 
-/**
- * A replica that a forced recovery has left out offers its files for repairs. It is refused until they are of no use.
- *
- * @param shared the stamp up to which the two logs are the same
- * @param appliedNoMore whether the sender has applied nothing after that
- * @param wantsCheck whether the receiver must first read all its history, since the shard has no second copy
- */
-@Tag(118)
-public record OfferFiles(int shard, long shared, boolean appliedNoMore, boolean wantsCheck) implements Request<Done> {}
+    /**
+     * A replica that a forced recovery has left out offers its files for repairs. It is refused until they are of no use.
+     *
+     * @param shared the stamp up to which the two logs are the same
+     * @param appliedNoMore whether the sender has applied nothing after that
+     * @param wantsCheck whether the receiver must first read all its history, since the shard has no second copy
+     */
+    @Tag(118)
+    public record OfferFiles(int shard, long shared, boolean appliedNoMore, boolean wantsCheck)
+            implements Request<Done> {}
 }

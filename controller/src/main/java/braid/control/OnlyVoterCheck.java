@@ -1,9 +1,9 @@
 package braid.control;
 
-import braid.raft.Eras;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.peer.NodeContext;
+import braid.raft.Eras;
 import braid.raft.Raft;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -63,6 +63,7 @@ final class OnlyVoterCheck {
         return !holding.isMoving()
                 && !holding.replicas().equals(List.of(context.self()))
                 && catalog.recoveries().stream().noneMatch(each -> !each.isRestore() && each.shard() == holding.shard())
-                && replicas.statuses().stream().noneMatch(own -> own.shard() == holding.shard() && Eras.of(own.term()) != 0);
+                && replicas.statuses().stream()
+                        .noneMatch(own -> own.shard() == holding.shard() && Eras.of(own.term()) != 0);
     }
 }

@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.replication.ReplicaStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -16,6 +15,7 @@ import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.replication.ReplicaStatus;
 import braid.shard.Shards;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,19 +92,20 @@ public final class ReplicaAssigner {
             return surveyor.surveyAll()
                     .thenCompose(census -> {
                         noteFullTargets(census);
-                        return plan(node -> census.isUp(node) && census.canSave(node), shard -> canBeCopied(shard, census));
+                        return plan(
+                                node -> census.isUp(node) && census.canSave(node), shard -> canBeCopied(shard, census));
                     })
                     .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
         });
     }
 
     /** No copy gets past damage in a shard's only replica, so such a move must not keep other shards from their turn. */
-private static boolean canBeCopied(int shard, Census census) {
-ReplicaStatus leader = census.leaderOf(shard);
-return leader != null && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
-}
+    private static boolean canBeCopied(int shard, Census census) {
+        ReplicaStatus leader = census.leaderOf(shard);
+        return leader != null && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
+    }
 
-private void noteFullTargets(Census census) {
+    private void noteFullTargets(Census census) {
         long now = context.loop().nowMicros();
         filledAt.values().removeIf(at -> now - at > FILLED_MICROS);
         for (Holding holding : catalog.holdings()) {

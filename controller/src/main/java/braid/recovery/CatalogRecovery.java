@@ -1,6 +1,5 @@
 package braid.recovery;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,6 +28,7 @@ import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,23 +63,27 @@ final class CatalogRecovery {
 
     private CompletableFuture<Done> takeOver(TakeOverCatalog request) {
         catalog.absorb(request.news());
-        return catalog.save().thenCompose(saved -> disposer.askForConsentToCatalog()).thenApply(asked -> {
-            Replicas replicas = shards.replicas();
-            replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
-            ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
-            if (own.inTouch()
-                    || !RecoveryPlanner.continues(
-                            own, request.step().lastTerm(), request.step().lastStamp())) {
-                throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
-            }
-            disposer.requireCatalogDispensable();
-            takingOver = request.step();
-            replicas.forceRecover(
-                    Catalog.SHARD,
-                    List.of(context.self()),
-                    Succession.of(catalog, Catalog.SHARD).term());
-            return new Done();
-        });
+        return catalog.save()
+                .thenCompose(saved -> disposer.askForConsentToCatalog())
+                .thenApply(asked -> {
+                    Replicas replicas = shards.replicas();
+                    replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
+                    ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
+                    if (own.inTouch()
+                            || !RecoveryPlanner.continues(
+                                    own,
+                                    request.step().lastTerm(),
+                                    request.step().lastStamp())) {
+                        throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
+                    }
+                    disposer.requireCatalogDispensable();
+                    takingOver = request.step();
+                    replicas.forceRecover(
+                            Catalog.SHARD,
+                            List.of(context.self()),
+                            Succession.of(catalog, Catalog.SHARD).term());
+                    return new Done();
+                });
     }
 
     /**
@@ -91,13 +95,17 @@ final class CatalogRecovery {
         Recovered step = takingOver;
         takingOver = null;
         List<Integer> alone = List.of(context.self());
-        List<Integer> named = Optional.ofNullable(catalog.holding(Catalog.SHARD)).map(Holding::replicas).orElse(alone);
+        List<Integer> named = Optional.ofNullable(catalog.holding(Catalog.SHARD))
+                .map(Holding::replicas)
+                .orElse(alone);
         Shard own = shards.led(Catalog.SHARD);
         List<Registers.Register> registers = own.registers().under("");
         long term = own.replica().term();
         Succession succession = Succession.of(catalog, Catalog.SHARD);
         boolean unrecorded = step != null
-                || (succession.lacks(term) && (Eras.isDated(term) || (own.replica().members().isOnlyVoter(context.self()) && !named.equals(alone))));
+                || (succession.lacks(term)
+                        && (Eras.isDated(term)
+                                || (own.replica().members().isOnlyVoter(context.self()) && !named.equals(alone))));
         List<Integer> missing = step == null ? List.of() : step.missing();
         Consumer<Draft> recordEra = draft -> draft.put(
                 Succession.KIND, Catalog.SHARD, succession.then(term, 0, Succession.Basis.of(Catalog.SHARD, catalog)));

@@ -1,6 +1,5 @@
 package braid.recovery;
 
-import braid.upkeep.UpkeepProtocol.OfferFiles;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Dispatcher;
@@ -14,13 +13,14 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.shard.TermIds;
+import braid.upkeep.UpkeepProtocol.OfferFiles;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds where a log that a forced recovery has left out parts from the shard's present log, by the {@link TermIds} of both. */
 record LogComparer(Shards shards, Peers peers) {
-/** A comparison, and whether the cluster can do without the left-out replica's files of what both logs have. */
-record Finding(Comparison comparison, boolean filesAreSpare) {}
+    /** A comparison, and whether the cluster can do without the left-out replica's files of what both logs have. */
+    record Finding(Comparison comparison, boolean filesAreSpare) {}
 
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(ReadTermIds.class, (link, read) -> {
@@ -42,11 +42,11 @@ record Finding(Comparison comparison, boolean filesAreSpare) {}
     }
 
     /**
- * Compares a replica with that of a node which has the shard's present history, and offers it the files that they share.
- *
- * @param onlyHolder whether no other has that history, so that this one must read all its files first
- */
-CompletableFuture<Finding> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
+     * Compares a replica with that of a node which has the shard's present history, and offers it the files that they share.
+     *
+     * @param onlyHolder whether no other has that history, so that this one must read all its files first
+     */
+    CompletableFuture<Finding> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
         TermIds own = TermIds.of(shardOf(leftOut));
         long lastChange = lastChangeIn(leftOut);
         return peers.call(holder, new ReadTermIds(leftOut.shard(), succession.term()))
@@ -54,9 +54,13 @@ CompletableFuture<Finding> compare(ReplicaStatus leftOut, Succession succession,
                     long shared = own.sharedWith(present.ids());
 
                     boolean lacksNothing = lastChange <= shared || succession.rulesOutCommitsAfter(shared, leftOut);
-                    Comparison found = new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
-return peers.call(holder, new OfferFiles(leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
-.handle((done, refusal) -> new Finding(found, refusal == null));
+                    Comparison found =
+                            new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
+                    return peers.call(
+                                    holder,
+                                    new OfferFiles(
+                                            leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
+                            .handle((done, refusal) -> new Finding(found, refusal == null));
                 });
     }
 

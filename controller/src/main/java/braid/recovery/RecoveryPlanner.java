@@ -249,17 +249,18 @@ final class RecoveryPlanner {
     private boolean canElect(ReplicaStatus best) {
         int shard = best.shard();
         Members members = best.members();
-        return !Succession.of(catalog, shard).hasEnded(best.term()) && (members.voters().size() > 1 || !isWaitingForOthers(best))
+        return !Succession.of(catalog, shard).hasEnded(best.term())
+                && (members.voters().size() > 1 || !isWaitingForOthers(best))
                 && (members.presentOrFormer().stream()
                                 .allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
                         || members.hasMajority(node -> takesPart(node, shard, ReplicaStatus::trusted)));
     }
 
     private static boolean isWaitingForOthers(ReplicaStatus onlyVoter) {
-return !onlyVoter.trusted() && !onlyVoter.waitingFor().isEmpty();
-}
+        return !onlyVoter.trusted() && !onlyVoter.waitingFor().isEmpty();
+    }
 
-private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {
+    private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {
         return is(node, shard, test.and(replica -> !ReplicaDisposer.isBeingGivenUp(catalog, node, replica)));
     }
 

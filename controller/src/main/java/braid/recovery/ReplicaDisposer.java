@@ -1,6 +1,5 @@
 package braid.recovery;
 
-import braid.recovery.LogComparer.Finding;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -24,6 +23,7 @@ import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
 import braid.raft.Role;
+import braid.recovery.LogComparer.Finding;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -242,7 +242,8 @@ public final class ReplicaDisposer {
                     .handle((found, unanswered) -> Optional.ofNullable(found));
         }
         boolean lacking = shard == Catalog.SHARD && !onlyInOwnCatalog().isEmpty();
-        return completedFuture(Optional.of(new Finding(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL), true)));
+        return completedFuture(Optional.of(
+                new Finding(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL), true)));
     }
 
     /** A further recovery may have been heard of while the answers came. */
@@ -259,15 +260,18 @@ public final class ReplicaDisposer {
     }
 
     private boolean isOfPresentEra(Comparison comparison) {
-return comparison.term() == presentTerm(comparison.shard());
-}
+        return comparison.term() == presentTerm(comparison.shard());
+    }
 
-/**
+    /**
      * While one replica is to be kept, the node keeps those too that the cluster has whole, so that a whole cluster can go back to
      * them. It stops only once it has compared them all, so that one salvage finds everything.
      */
-    private void decide(List<Finding> found, Census census, boolean wholly) { if (stopping) { return; }
-List<Comparison> compared = found.stream().map(Finding::comparison).toList();
+    private void decide(List<Finding> found, Census census, boolean wholly) {
+        if (stopping) {
+            return;
+        }
+        List<Comparison> compared = found.stream().map(Finding::comparison).toList();
         List<Comparison> toKeep = compared.stream()
                 .filter(each -> each.isLacking() && !consent.covers(each, lastRecovery()))
                 .toList();
@@ -279,9 +283,10 @@ List<Comparison> compared = found.stream().map(Finding::comparison).toList();
                 .toList();
         boolean keepsAll =
                 !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
-        List<Comparison> toDiscard = found.stream().filter(Finding::filesAreSpare).map(Finding::comparison)
+        List<Comparison> toDiscard = found.stream()
+                .filter(Finding::filesAreSpare)
+                .map(Finding::comparison)
                 .filter(each -> each.isLacking() ? consent.covers(each, lastRecovery()) : !keepsAll)
-                
                 .toList();
         for (Comparison each : toDiscard) {
             makeRoom(each.shard());
@@ -298,7 +303,8 @@ List<Comparison> compared = found.stream().map(Finding::comparison).toList();
     private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
         stopping = true;
         BraidException why = conflict(lacking, census);
-        CompletableFuture<Boolean> marked = replicas.isDiskFull() ? consent.askWithoutRoom(lastRecovery()) : completedFuture(false);
+        CompletableFuture<Boolean> marked =
+                replicas.isDiskFull() ? consent.askWithoutRoom(lastRecovery()) : completedFuture(false);
         CompletableFuture<Boolean> saved =
                 catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
         CompletableFuture<Boolean> both =
@@ -311,10 +317,10 @@ List<Comparison> compared = found.stream().map(Finding::comparison).toList();
     }
 
     private int lastRecovery() {
-return catalog.checksumOfRecovery(catalog.recoveries().size());
-}
+        return catalog.checksumOfRecovery(catalog.recoveries().size());
+    }
 
-private void makeRoom(int shard) {
+    private void makeRoom(int shard) {
         if (replicas.isDiskFull()) {
             requireNonNull(shards.get(shard)).logs().history().abandonBefore(Long.MAX_VALUE);
         }
@@ -422,20 +428,22 @@ private void makeRoom(int shard) {
     }
 
     /** Must be done before {@link #requireCatalogDispensable} refuses, since the operator may then stop the node at once. */
-CompletableFuture<Boolean> askForConsentToCatalog() {
-return lostWithoutConsent().isEmpty() ? completedFuture(true) : consent.askAlsoFor(wholeCatalog());
-}
+    CompletableFuture<Boolean> askForConsentToCatalog() {
+        return lostWithoutConsent().isEmpty() ? completedFuture(true) : consent.askAlsoFor(wholeCatalog());
+    }
 
-private Comparison wholeCatalog() {
-return new Comparison(Catalog.SHARD, presentTerm(Catalog.SHARD), Stamps.NONE);
-}
+    private Comparison wholeCatalog() {
+        return new Comparison(Catalog.SHARD, presentTerm(Catalog.SHARD), Stamps.NONE);
+    }
 
-private List<String> lostWithoutConsent() {
-ReplicaStatus own = replicas.status(Catalog.SHARD);
-return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftOut(own) ? List.of() : onlyInOwnCatalog();
-}
+    private List<String> lostWithoutConsent() {
+        ReplicaStatus own = replicas.status(Catalog.SHARD);
+        return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftOut(own)
+                ? List.of()
+                : onlyInOwnCatalog();
+    }
 
-/** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
+    /** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
     void requireCatalogDispensable() {
         List<String> lacking = lostWithoutConsent();
         if (!lacking.isEmpty()) {
@@ -492,8 +500,10 @@ return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftO
     }
 
     private long soundCopiesOf(int shard, Census census) {
-return holdersOf(shard, census).stream().filter(node -> !census.lacksHistory(node, shard)).count();
-}
+        return holdersOf(shard, census).stream()
+                .filter(node -> !census.lacksHistory(node, shard))
+                .count();
+    }
 
     private boolean isHeldWithout(ReplicaStatus stray, Census census) {
         ReplicaStatus leader = census.leaderOf(stray.shard());

@@ -1,7 +1,5 @@
 package braid.recovery;
 
-import braid.upkeep.UpkeepProtocol.GetPiece;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,7 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.shard.Command;
+import braid.upkeep.UpkeepProtocol.GetPiece;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node that a forced recovery has left out asks for consent, and what a consent covers. */
@@ -159,50 +159,50 @@ class ConsentTest {
     }
 
     @ParameterizedTest
-@CsvSource({"missing, false", "missing, true", "flipped, false", "flipped, true"})
-void aLeftOutReplicaMendsTheSurvivorsHistoryBeforeItGoes(String damage, boolean hasMore) throws IOException {
-String file = sealedFile();
-Bytes sound = cluster.readFile(1, file);
-writeWithoutNodeZero(hasMore ? new String[] {keyIn(0)} : new String[0]);
-if (damage.equals("missing")) {
-cluster.host(0).disk().delete(file);
-} else {
-cluster.host(0).disk().flipBit(file, sound.length() / 2);
-}
-cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+    @CsvSource({"missing, false", "missing, true", "flipped, false", "flipped, true"})
+    void aLeftOutReplicaMendsTheSurvivorsHistoryBeforeItGoes(String damage, boolean hasMore) throws IOException {
+        String file = sealedFile();
+        Bytes sound = cluster.readFile(1, file);
+        writeWithoutNodeZero(hasMore ? new String[] {keyIn(0)} : new String[0]);
+        if (damage.equals("missing")) {
+            cluster.host(0).disk().delete(file);
+        } else {
+            cluster.host(0).disk().flipBit(file, sound.length() / 2);
+        }
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
-cluster.start(1);
-cluster.start(2);
-if (hasMore) {
-StoppedNodes.giveUp(cluster, 1, 2);
-}
+        cluster.start(1);
+        cluster.start(2);
+        if (hasMore) {
+            StoppedNodes.giveUp(cluster, 1, 2);
+        }
 
-cluster.awaitStatus(ClusterStatus::healthy);
-assertThat(cluster.readAll("orders")).hasSize(500);
-}
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(cluster.readAll("orders")).hasSize(500);
+    }
 
-@Test
-void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
-String file = sealedFile();
-Bytes onlySoundCopy = cluster.readFile(1, file);
-cluster.kill(0, 1, 2);
-cluster.host(0).restart();
-cluster.host(0).disk().delete(file);
-cluster.start(0);
-cluster.runFor(4_000);
-cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+    @Test
+    void anEqualLogIsKeptWhileTheSurvivorsHistoryIsDamaged() throws IOException {
+        String file = sealedFile();
+        Bytes onlySoundCopy = cluster.readFile(1, file);
+        cluster.kill(0, 1, 2);
+        cluster.host(0).restart();
+        cluster.host(0).disk().delete(file);
+        cluster.start(0);
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
-cluster.world.network().intercept((from, to, envelope, forward) -> {
-if (!(envelope.message() instanceof GetPiece get && get.shard() == 0)) {
-forward.accept(envelope, 0);
-}
-});
-cluster.start(1);
-cluster.runFor(30_000);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof GetPiece get && get.shard() == 0)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        cluster.start(1);
+        cluster.runFor(30_000);
 
-assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
-assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
-}
+        assertThat(cluster.readFile(1, file)).isEqualTo(onlySoundCopy);
+        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
+    }
 
     @Test
     void noneIsNeededForEntriesThatALaterLeaderHadOverruled() {
@@ -336,14 +336,14 @@ assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
     }
 
     private String sealedFile() {
-cluster.writeNoise("orders", 500);
-int leader = cluster.node(0).shards().get(0).replica().leader();
-cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
-cluster.runFor(5_000);
-return cluster.host(0).disk().list("history.0.").get(0);
-}
+        cluster.writeNoise("orders", 500);
+        int leader = cluster.node(0).shards().get(0).replica().leader();
+        cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
+        cluster.runFor(5_000);
+        return cluster.host(0).disk().list("history.0.").get(0);
+    }
 
-private long waitingByTheMetric() {
+    private long waitingByTheMetric() {
         return cluster.node(0).context().counters().read().stream()
                 .filter(counter -> counter.name().equals("nodes_awaiting_consent"))
                 .findAny()

@@ -8,6 +8,7 @@ import braid.client.Admin;
 import braid.control.ForcedRecovery;
 import braid.control.StoppedNodes;
 import braid.control.TestCluster;
+import braid.metadata.ControlProtocol.CaughtUp;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
@@ -635,6 +636,15 @@ class TwoHistoriesTest {
         cluster.world.runUntil(() -> cluster.copy(0).holdings().stream().anyMatch(Holding::isMoving));
         cluster.kill(5);
         cluster.runFor(5_000);
+        // The other two join once the third has the log too, and the third only once the catalog has heard so.
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof CaughtUp)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        start(5);
+        cluster.runFor(5_000);
+        cluster.kill(5);
         int shard = cluster.node(3).shards().replicas().statuses().stream()
                 .filter(replica -> replica.members().voters().size() == 5)
                 .findFirst()

@@ -49,26 +49,26 @@ class MendingTest {
     }
 
     @Test
-void damageThatWasFoundOutlastsAPowerCut() throws IOException {
-replicaSet.write(WINDOWS);
-replicaSet.runFor(1);
-replicaSet.world.network().isolate("n1");
-disk(1).flipBit(replicaSet.files(1).get(2), 5_000);
-replicaSet.runFor(50);
-assertThat(replicaSet.counter(1, "history_damaged_shards")).isOne();
+    void damageThatWasFoundOutlastsAPowerCut() throws IOException {
+        replicaSet.write(WINDOWS);
+        replicaSet.runFor(1);
+        replicaSet.world.network().isolate("n1");
+        disk(1).flipBit(replicaSet.files(1).get(2), 5_000);
+        replicaSet.runFor(50);
+        assertThat(replicaSet.counter(1, "history_damaged_shards")).isOne();
 
-replicaSet.host(1).crash();
-replicaSet.start(1);
-replicaSet.runFor(3);
-assertThat(replicaSet.shard(1).logs().history().isWhole()).isFalse();
+        replicaSet.host(1).crash();
+        replicaSet.start(1);
+        replicaSet.runFor(3);
+        assertThat(replicaSet.shard(1).logs().history().isWhole()).isFalse();
 
-replicaSet.world.network().heal();
-replicaSet.runFor(10);
-assertThat(replicaSet.retainedChanges()).isEqualTo(4 * WINDOWS);
-assertThat(disk(1).list("repairing.")).isEmpty();
-}
+        replicaSet.world.network().heal();
+        replicaSet.runFor(10);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(4 * WINDOWS);
+        assertThat(disk(1).list("repairing.")).isEmpty();
+    }
 
-@Test
+    @Test
     void aRepairWhoseSyncFailedIsMadeAgain() throws IOException {
         replicaSet.write(WINDOWS);
         replicaSet.runFor(1);

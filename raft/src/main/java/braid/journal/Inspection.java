@@ -10,28 +10,28 @@ import java.util.function.Consumer;
 /** A look at a journal before it is opened, which changes nothing. Its calls block. */
 public final class Inspection {
     /** What the file beside a journal shows of its end. */
-public enum End {
-/** Nothing is known to be missing that only this disk had. */
-WHOLE,
-/** Records of an only copy were synced, and are gone. */
-CUT,
-/** The file is missing or damaged. */
-UNKNOWN
-}
+    public enum End {
+        /** Nothing is known to be missing that only this disk had. */
+        WHOLE,
+        /** Records of an only copy were synced, and are gone. */
+        CUT,
+        /** The file is missing or damaged. */
+        UNKNOWN
+    }
 
-private Inspection() {}
+    private Inspection() {}
 
-/** Returns whether the journal's mark says that other disks have all its shards too. */
-public static boolean isShared(Disk disk) {
-EndMark mark = EndMark.load(disk);
-return mark != null && !mark.onlyCopy();
-}
+    /** Returns whether the journal's mark says that other disks have all its shards too. */
+    public static boolean isShared(Disk disk) {
+        EndMark mark = EndMark.load(disk);
+        return mark != null && !mark.onlyCopy();
+    }
 
     /**
      * Hands over the records that {@link Journal#open} would keep, and then those that are sound but lie behind a gap,
      * which it would erase. Damage leaves such records, and so does a write that a crash has torn.
      */
-public static End run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
+    public static End run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> headless = new ArrayList<>();
         try {
@@ -53,10 +53,10 @@ public static End run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) t
                 }
             }
             EndMark mark = EndMark.load(disk);
-if (mark == null) {
-return found.stream().anyMatch(segment -> segment.header().requiresMark()) ? End.UNKNOWN : End.WHOLE;
-}
-return mark.onlyCopy() && !mark.isReachedBy(live) ? End.CUT : End.WHOLE;
+            if (mark == null) {
+                return found.stream().anyMatch(segment -> segment.header().requiresMark()) ? End.UNKNOWN : End.WHOLE;
+            }
+            return mark.onlyCopy() && !mark.isReachedBy(live) ? End.CUT : End.WHOLE;
         } finally {
             JournalRecovery.close(found, headless);
         }

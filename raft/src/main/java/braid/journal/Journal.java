@@ -62,10 +62,11 @@ public final class Journal {
 
     private BooleanSupplier needsMark = () -> false;
     private @Nullable EndMark end;
-    /** Whether the disk may have a mark, and whether this process has saved it. */
-    private boolean markFound;
+    /** Whether the next commit must save a mark in any case, and whether this process has saved one. */
+    private boolean markDue;
 
     private boolean markSaved;
+    private boolean cutBeforeMark;
 
     private Journal(Host host, int segmentBytes, KeptSegments kept, SegmentHeader header, long length, long floor) {
         this.kept = kept;
@@ -110,7 +111,9 @@ public final class Journal {
             segment.replay(record -> replay.accept(
                     Bytes.of(record.copy()), RecordAddress.of(segment.number(), segment.file(), record.offset())));
         }
-        journal.markFound = EndMark.load(host.disk()) != null;
+
+        journal.cutBeforeMark = found.mark().equals(EndMark.UNREACHED);
+        journal.markDue = found.isMarkDue();
         if (secured) {
             journal.recycle(found.unused());
         } else {
@@ -125,21 +128,34 @@ public final class Journal {
     public RecordAddress append(List<Bytes> record) {
         int bytes = Bytes.lengthOf(record);
         place(Frame.DATA, record);
-        end = new EndMark(header.number(), length);
+        end = new EndMark(header.number(), length, false);
         return RecordAddress.of(header.number(), openFile(), length - bytes);
     }
 
     /**
      * Has each commit save an {@link EndMark} while a condition holds, at the cost of a second sync. Then {@link
-     * Inspection#run} notices any loss of what was synced.
+     * Inspection#run} notices any loss of what was synced. The first commit after that saves the last mark.
      */
     public void markEndWhile(BooleanSupplier condition) {
         needsMark = condition;
     }
 
-    /** Lets a journal that has lost its end go on from what is left. Blocks, and comes before {@link #open}. */
-    public static void acceptLoss(Disk disk) throws IOException {
-        EndMark.delete(disk);
+    /** Returns whether the start has lost records from before the last mark, and so perhaps why marks were needed no more. */
+    public boolean wasCutBeforeItsMark() {
+        return cutBeforeMark;
+    }
+
+    /**
+     * Lets a journal that has lost its end go on from what is left. Blocks, and comes before {@link #open}.
+     *
+     * @param instead if there are any, the records that it is to have in place of that
+     */
+    public static void acceptLoss(Host host, List<Bytes> instead) throws IOException {
+        if (!instead.isEmpty()) {
+            JournalRecovery.beginAgain(
+                    host.disk(), instead, host.loop().random().nextInt());
+        }
+        EndMark.delete(host.disk());
     }
 
     public KeptSegments kept() {
@@ -310,14 +326,17 @@ public final class Journal {
         if (commit.writes.isEmpty() && unsecured == null) {
             finish(commit);
         } else {
-            save(commit, needsMark.getAsBoolean() ? end : null);
+            boolean onlyCopy = needsMark.getAsBoolean();
+            save(
+                    commit,
+                    end != null && (onlyCopy || markDue) ? new EndMark(end.segment(), end.length(), onlyCopy) : null);
         }
     }
 
     private void save(Commit commit, @Nullable EndMark mark) {
         List<SegmentWrite> writes = commit.writes;
         boolean isFirstMark = mark != null && !markSaved;
-        boolean dropsMark = mark == null && markFound;
+
         JournalRecovery found = unsecured;
         // No room is set aside for a kept segment or a new mark, nor for any write where files are copied on write. The
         // spare files are that room.
@@ -327,9 +346,7 @@ public final class Journal {
             if ((found != null && !found.secure(disk)) || !write(writes)) {
                 return false;
             }
-            if (dropsMark) {
-                EndMark.delete(disk);
-            }
+
             return mark == null || mark.save(disk, isFirstMark);
         };
         Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, mark, saved), loop::fail);
@@ -344,8 +361,10 @@ public final class Journal {
         }
         writeRefused = !saved;
         if (saved) {
-            markSaved = mark != null;
-            markFound = markSaved;
+            if (mark != null) {
+                markSaved = true;
+                markDue = mark.onlyCopy();
+            }
             finish(commit);
         } else {
             kept.onNoRoom();

@@ -1,6 +1,7 @@
 package braid.journal;
 
 import static java.util.Objects.requireNonNullElse;
+
 import braid.host.Disk;
 import braid.host.UnreadablePages;
 import braid.wire.Bytes;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMark mark) {
     private static final Logger LOG = LoggerFactory.getLogger(JournalRecovery.class);
-private static final String NEXT_NAME = "salvaged.journal.next";
+    private static final String NEXT_NAME = "salvaged.journal.next";
 
     static JournalRecovery of(Disk disk) throws IOException {
         return of(disk, true);
@@ -37,7 +38,7 @@ private static final String NEXT_NAME = "salvaged.journal.next";
         List<String> unreadable = scan(disk, found, unused);
         List<StoredSegment> live = lastCompleteRun(found);
         EndMark mark = requireNonNullElse(EndMark.load(disk), EndMark.START);
-if (mark.onlyCopy() && !mark.isReachedBy(live)) {
+        if (mark.onlyCopy() && !mark.isReachedBy(live)) {
             throw new IOException("The journal changed while it was read. Check the disk, and start the node again.");
         }
         if (!unreadable.isEmpty()) {
@@ -63,12 +64,12 @@ if (mark.onlyCopy() && !mark.isReachedBy(live)) {
             }
         }
         return new JournalRecovery(live, unused, mark.isReachedBy(live) ? mark : EndMark.UNREACHED);
-}
+    }
 
-/** Returns whether the mark says nothing of where the journal ends, so that the first commit must save another. */
-boolean isUnmarked() {
-return mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED);
-}
+    /** Returns whether the first commit must save a mark, even if the journal has no only copy by then. */
+    boolean isMarkDue() {
+        return mark.onlyCopy() || mark.equals(EndMark.UNREACHED) || (mark.equals(EndMark.START) && !live.isEmpty());
+    }
 
     /**
      * Makes what was found durable, and erases the rest. Where writing over a file takes room, as on btrfs, unused files give
@@ -76,60 +77,60 @@ return mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED);
      */
     boolean secure(Disk disk) throws IOException {
         while (!tryToSecure(disk)) {
-SegmentFile spare = takeSpare();
-if (spare == null) {
-return false;
-}
-Spares.discard(disk, spare);
-disk.syncFolder();
-}
-return true;
-}
+            SegmentFile spare = takeSpare();
+            if (spare == null) {
+                return false;
+            }
+            Spares.discard(disk, spare);
+            disk.syncFolder();
+        }
+        return true;
+    }
 
-private boolean tryToSecure(Disk disk) throws IOException {
-// The mark comes first, since a header of this release says that there is one.
-if (isUnmarked() && !mark.save(disk, true)) {
-return false;
-}
-try {
-// The next records take the place of what was lost, and none of that may ever seem to follow them.
-for (SegmentFile file : unused) {
-file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
-}
-if (!live.isEmpty()) {
-live.get(live.size() - 1).secure();
-}
-return true;
-} catch (Disk.FullException noRoom) {
-return false;
-}
-}
+    private boolean tryToSecure(Disk disk) throws IOException {
+        // The mark comes first, since a header of this release says that there is one.
+        if ((mark.equals(EndMark.START) || mark.equals(EndMark.UNREACHED)) && !mark.save(disk, true)) {
+            return false;
+        }
+        try {
+            // The next records take the place of what was lost, and none of that may ever seem to follow them.
+            for (SegmentFile file : unused) {
+                file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
+            }
+            if (!live.isEmpty()) {
+                live.get(live.size() - 1).secure();
+            }
+            return true;
+        } catch (Disk.FullException noRoom) {
+            return false;
+        }
+    }
 
     /** Writes a segment that needs none of the others, so that the next start finds just these records. */
-static void beginAgain(Disk disk, List<Bytes> records, int salt) throws IOException {
-List<StoredSegment> found = new ArrayList<>();
-List<SegmentFile> unused = new ArrayList<>();
-scan(disk, found, unused);
-close(found, unused);
-long number = 1 + found.stream().mapToLong(StoredSegment::number).max().orElse(0);
-SegmentFile place = Spares.create(disk);
-place.file().close();
-disk.delete(NEXT_NAME);
-SegmentFile next = SegmentFile.open(disk, NEXT_NAME);
-SegmentWrite write = new SegmentWrite(next, new SegmentHeader(number, number, salt), 0);
-records.forEach(record -> write.add(Frame.DATA, List.of(record)));
-try {
-if (!write.save()) {
-throw new IOException("There is no room to write the journal's sound records again. Free some.");
-}
-} finally {
-next.file().close();
-}
-disk.rename(NEXT_NAME, place.name());
-disk.syncFolder();
-}
+    static void beginAgain(Disk disk, List<Bytes> records, int salt) throws IOException {
+        List<StoredSegment> found = new ArrayList<>();
+        List<SegmentFile> unused = new ArrayList<>();
+        scan(disk, found, unused);
+        close(found, unused);
+        long number = 1 + found.stream().mapToLong(StoredSegment::number).max().orElse(0);
+        SegmentFile place = Spares.create(disk);
+        place.file().close();
+        disk.delete(NEXT_NAME);
+        SegmentFile next = SegmentFile.open(disk, NEXT_NAME);
+        SegmentWrite write = new SegmentWrite(next, new SegmentHeader(number, number, salt), 0);
+        records.forEach(record -> write.add(Frame.DATA, List.of(record)));
+        try {
+            if (!write.save()) {
+                throw new IOException("There is no room to write the journal's sound records again. Free some.");
+            }
+        } finally {
+            next.file().close();
+        }
+        disk.rename(NEXT_NAME, place.name());
+        disk.syncFolder();
+    }
 
-/** Takes out an unused file that history does not point into. */
+    /** Takes out an unused file that history does not point into. */
     @Nullable
     SegmentFile takeSpare() {
         SegmentFile spare =

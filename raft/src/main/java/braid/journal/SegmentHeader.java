@@ -14,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floor the lowest segment that had not been released when this one began
  * @param salt random, and mixed into each record's checksum, so that no record of the file's earlier use passes
+ * @param requiresMark whether it was written by a release that saves an {@link EndMark} before any header
  */
-record SegmentHeader(long number, long floor, int salt) {
+record SegmentHeader(long number, long floor, int salt, boolean requiresMark) {
     static final int BYTES = 32;
     private static final int MAGIC = 0x42524A4C;
+    private static final int FIRST_VERSION_WITH_MARK = 4;
+
+    SegmentHeader(long number, long floor, int salt) {
+        this(number, floor, salt, true);
+    }
 
     Bytes encode() {
         ByteWriter out = new ByteWriter(BYTES);
@@ -47,6 +53,7 @@ record SegmentHeader(long number, long floor, int salt) {
                     "The file %s has format version %d, but this program reads up to %d. Run the release that wrote it."
                             .formatted(name, version, StoredVersion.CURRENT));
         }
-        return new SegmentHeader(in.readFixed(8), in.readFixed(8), (int) in.readFixed(4));
+        return new SegmentHeader(
+                in.readFixed(8), in.readFixed(8), (int) in.readFixed(4), version >= FIRST_VERSION_WITH_MARK);
     }
 }

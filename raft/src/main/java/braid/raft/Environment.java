@@ -17,6 +17,9 @@ public interface Environment {
     /** Returns whether that node and this one hear each other. */
     boolean isReachable(int node);
 
+    /** Returns whether a node has saved that this process runs as this node, and so refuses the earlier ones even after a power cut. */
+    boolean remembersThisProcess(int node);
+
     /** Returns whether a node's process is known to have ended, and not just to be silent. */
     boolean isGone(int node);
 

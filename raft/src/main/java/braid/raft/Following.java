@@ -138,7 +138,7 @@ final class Following {
         if (leader == Raft.NO_LEADER) {
             return;
         }
-        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex) {
+        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex && isRemembered()) {
             self.becomeTrusted();
             self.ceaseToBeCopied();
             ackDue = true;
@@ -148,6 +148,11 @@ final class Following {
             reportedSaved = saved();
             self.send(leader, RaftMessage.ANYONE, ack(false));
         }
+    }
+
+    /** Otherwise the voters could forget this process, admit the one that it replaced, and later count on this one's stale log. */
+    private boolean isRemembered() {
+        return self.members().voters().stream().anyMatch(self.environment::remembersThisProcess);
     }
 
     private void onHeard(int node) {

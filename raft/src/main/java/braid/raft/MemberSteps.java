@@ -42,11 +42,12 @@ final class MemberSteps {
             return step(now, now.voters(), joining, now.absent());
         }
         if (!joining.isEmpty()) {
-// No voter leaves until all have joined, and four or five are to last only a moment: two may share a zone, and none can be absent.
-if (now.present().size() >= 3 && !joining.stream().allMatch(usable::test)) {
-return now;
-}
-return joining.stream()
+            // No voter leaves until all have joined, and four or five are to last only a moment: two may share a zone,
+            // and none can be absent.
+            if (now.present().size() >= 3 && !joining.stream().allMatch(usable::test)) {
+                return now;
+            }
+            return joining.stream()
                     .filter(caughtUp::test)
                     .findFirst()
                     .map(ready -> step(now, with(now.voters(), ready), without(joining, ready), now.absent()))

@@ -43,10 +43,10 @@ public record Members(List<Integer> voters, List<Integer> learners, List<Integer
     }
 
     public boolean isOnlyVoter(int node) {
-return voters.size() == 1 && isVoter(node);
-}
+        return voters.size() == 1 && isVoter(node);
+    }
 
-/** Returns the voters that count. */
+    /** Returns the voters that count. */
     public List<Integer> present() {
         return absent.isEmpty()
                 ? voters

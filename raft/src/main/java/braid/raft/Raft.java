@@ -231,27 +231,27 @@ public final class Raft {
     }
 
     /** The log that this replica has started from may lack the entries that added other voters, so it must not lead alone. */
-public void onOutgrown() {
-if (inquiry != null && members().isOnlyVoter(self.node) && !self.state().blank()) {
-self.becomeBlank(term());
-}
-}
+    public void onOutgrown() {
+        if (inquiry != null && members().isOnlyVoter(self.node) && !self.state().blank()) {
+            self.becomeBlank(term());
+        }
+    }
 
-/** Keeps an only voter that has just started from standing, until {@link #onWitnesses}. */
-public void awaitWitnesses() {
-if (inquiry != null) {
-inquiry.awaitWitnesses();
-}
-}
+    /** Keeps an only voter that has just started from standing, until {@link #onWitnesses}. */
+    public void awaitWitnesses() {
+        if (inquiry != null) {
+            inquiry.awaitWitnesses();
+        }
+    }
 
-/** These nodes may be voters, though the log names no other. */
-public void onWitnesses(List<Integer> nodes) {
-if (inquiry != null) {
-inquiry.onWitnesses(nodes);
-}
-}
+    /** These nodes may be voters, though the log names no other. */
+    public void onWitnesses(List<Integer> nodes) {
+        if (inquiry != null) {
+            inquiry.onWitnesses(nodes);
+        }
+    }
 
-/** This replica has just started from a copy of its folder. */
+    /** This replica has just started from a copy of its folder. */
     public void onCopied() {
         self.becomeCopied();
     }

@@ -29,9 +29,9 @@ final class TermInquiry {
     private @Nullable Members joining;
 
     /** Whether its node has yet to name the witnesses. */
-private boolean awaitsWitnesses;
+    private boolean awaitsWitnesses;
 
-private Members members;
+    private Members members;
     private long membersIndex;
     private LogPosition membersKnownAt;
     private long highestTerm;
@@ -71,18 +71,18 @@ private Members members;
     }
 
     void awaitWitnesses() {
-awaitsWitnesses = true;
-}
+        awaitsWitnesses = true;
+    }
 
-void onWitnesses(List<Integer> nodes) {
-awaitsWitnesses = false;
-if (nodes.stream().anyMatch(node -> !isHeard(node) && !asked.contains(node))) {
-ticks = 0;
-nodes.forEach(this::ask);
-}
-}
+    void onWitnesses(List<Integer> nodes) {
+        awaitsWitnesses = false;
+        if (nodes.stream().anyMatch(node -> !isHeard(node) && !asked.contains(node))) {
+            ticks = 0;
+            nodes.forEach(this::ask);
+        }
+    }
 
-void tick() {
+    void tick() {
         if (++ticks % RETRY_TICKS == 0) {
             asked.forEach(this::send); // Also those that have answered: they may since have dropped a dead member.
         }
@@ -102,7 +102,8 @@ void tick() {
 
     /** Returns the term to start from, once enough have answered. */
     OptionalLong outcome() {
-        if (mayBeMisled() || mayHaveGrown()) { return OptionalLong.empty();
+        if (mayBeMisled() || mayHaveGrown()) {
+            return OptionalLong.empty();
         }
         // Until the members are committed, a node that they no longer name may still win an election.
         boolean settled = membersIndex <= Math.max(1, Math.max(highestCommit, self.commit()));
@@ -158,10 +159,10 @@ void tick() {
     }
 
     List<Integer> waitingFor() {
-if (knowsNoOtherVoter() && !mayBeMisled()) {
-List<Integer> silent = asked.stream().filter(node -> !isHeard(node)).toList();
-return silent.isEmpty() ? List.of(self.node) : silent;
-}
+        if (knowsNoOtherVoter() && !mayBeMisled()) {
+            List<Integer> silent = asked.stream().filter(node -> !isHeard(node)).toList();
+            return silent.isEmpty() ? List.of(self.node) : silent;
+        }
         List<Integer> awaited = mayBeMisled() ? self.state().firstMembers().voters() : members.presentOrFormer();
         return awaited.stream().filter(voter -> !isHeard(voter)).toList();
     }
@@ -183,18 +184,20 @@ return silent.isEmpty() ? List.of(self.node) : silent;
     }
 
     /** An only voter that knows of no loss goes on without the witnesses that are silent, since those may never have joined. */
-private boolean mayHaveGrown() {
-return awaitsWitnesses
-|| knowsNoOtherVoter()
-|| (members.isOnlyVoter(self.node) && ticks < PATIENCE_TICKS && (self.state().copied() || !asked.stream().allMatch(this::isHeard)));
-}
+    private boolean mayHaveGrown() {
+        return awaitsWitnesses
+                || knowsNoOtherVoter()
+                || (members.isOnlyVoter(self.node)
+                        && ticks < PATIENCE_TICKS
+                        && (self.state().copied() || !asked.stream().allMatch(this::isHeard)));
+    }
 
-/** Returns whether this replica has lost a part of its log, and no log that it has heard of has another voter. */
-private boolean knowsNoOtherVoter() {
-return members.isOnlyVoter(self.node) && self.state().blank() && !self.mayFound();
-}
+    /** Returns whether this replica has lost a part of its log, and no log that it has heard of has another voter. */
+    private boolean knowsNoOtherVoter() {
+        return members.isOnlyVoter(self.node) && self.state().blank() && !self.mayFound();
+    }
 
-private boolean isHeard(int node) {
+    private boolean isHeard(int node) {
         return node == self.node || answers.containsKey(node);
     }
 

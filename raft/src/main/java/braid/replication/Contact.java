@@ -32,7 +32,7 @@ final class Contact {
 
     /** Hears what becomes of the other node. */
     interface Listener {
-        void onRestarted(int node);
+        void onRestarted(int node, long incarnation);
 
         void onUnreachable(int node);
 
@@ -69,6 +69,11 @@ final class Contact {
 
     private long incarnation;
     private boolean admitted;
+
+    /** The node's last process that the journal is known to have, and whether the node says the same of this one. */
+    private long remembered;
+
+    private boolean remembersUs;
     private long received;
     private long echo;
     private boolean wantsUs;
@@ -100,6 +105,18 @@ final class Contact {
 
     boolean isReachable() {
         return reachable;
+    }
+
+    boolean remembersThisProcess() {
+        return reachable && remembersUs;
+    }
+
+    /** The journal has saved a process of the other node. */
+    void onRemembered(long process) {
+        if (process == incarnation) {
+            remembered = process;
+            messageDue = true;
+        }
     }
 
     boolean isDiskFull() {
@@ -169,6 +186,7 @@ final class Contact {
         echo = message.token();
         wantsUs = message.wanted();
         diskFull = message.diskFull();
+        remembersUs = message.remembers();
         reachable = admitted && answers;
         told |= answers && message.heard() > newsAfter;
         ticksSinceHeard = 0;
@@ -187,7 +205,7 @@ final class Contact {
         }
         if (restarted) {
             messageDue = true;
-            listener.onRestarted(node);
+            listener.onRestarted(node, incarnation);
         }
         if (wasReachable && !reachable) {
             listener.onUnreachable(node);
@@ -268,7 +286,8 @@ final class Contact {
                     outbox,
                     ownDiskFull,
                     received,
-                    told ? List.of() : toTell.get());
+                    told ? List.of() : toTell.get(),
+                    admitted && remembered == incarnation);
             outbox = new ArrayList<>();
             outboxBytes = 0;
             messageDue = false;

@@ -53,6 +53,11 @@ final class Contacts {
         return contact != null && contact.isReachable();
     }
 
+    boolean remembersThisProcess(int node) {
+        Contact contact = byNode.get(node);
+        return contact != null && contact.remembersThisProcess();
+    }
+
     boolean isDiskFull(int node) {
         Contact contact = byNode.get(node);
         return contact != null && contact.isDiskFull();

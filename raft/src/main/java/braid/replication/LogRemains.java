@@ -57,18 +57,21 @@ final class LogRemains {
         List<Entry> log = unbroken();
         long highest = log.stream().mapToLong(Entry::term).reduce(Math.max(term, base().term()), Math::max);
         List<Stored> records = new ArrayList<>();
-        records.add(new Stored.State(shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true)));
+        records.add(
+                new Stored.State(shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true)));
         if (checkpoint != null) {
             records.add(new Stored.Saved(shard, checkpoint, true));
         }
-        log.forEach(entry -> records.add(new Stored.Entries(shard, List.of(entry), false, Math.min(commit, entry.index()))));
+        log.forEach(entry ->
+                records.add(new Stored.Entries(shard, List.of(entry), false, Math.min(commit, entry.index()))));
         return records;
     }
 
     private Entry base() {
         return checkpoint == null
                 ? new Entry(0, 0, 0, Bytes.EMPTY, null)
-                : new Entry(checkpoint.index(), checkpoint.term(), checkpoint.stamp(), Bytes.EMPTY, checkpoint.members());
+                : new Entry(
+                        checkpoint.index(), checkpoint.term(), checkpoint.stamp(), Bytes.EMPTY, checkpoint.members());
     }
 
     private List<Entry> unbroken() {

@@ -67,6 +67,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public boolean remembersThisProcess(int other) {
+        return node.contacts().remembersThisProcess(other);
+    }
+
+    @Override
     public boolean isGone(int other) {
         return node.contacts().isGone(other);
     }

@@ -115,9 +115,9 @@ public final class Replicas {
             replicas.all.forEach(replica -> replica.touch().onStartedUnsaved());
         }
         if (journal.wasCutBeforeItsMark()) {
-replicas.shards().forEach(replicas::markOutgrown);
-}
-journal.markEndWhile(replicas::hasOnlyCopy);
+            replicas.shards().forEach(replicas::markOutgrown);
+        }
+        journal.markEndWhile(replicas::hasOnlyCopy);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
     }
@@ -132,21 +132,21 @@ journal.markEndWhile(replicas::hasOnlyCopy);
     }
 
     /** Keeps a replica that has just started as the only voter from leading alone, since its log may be from before others joined. */
-public void markOutgrown(int shard) {
-command(shard, Raft::onOutgrown);
-}
+    public void markOutgrown(int shard) {
+        command(shard, Raft::onOutgrown);
+    }
 
-/** Keeps a replica that has just started from standing, until {@link #nameWitnesses}. */
-public void awaitWitnesses(int shard) {
-command(shard, Raft::awaitWitnesses);
-}
+    /** Keeps a replica that has just started from standing, until {@link #nameWitnesses}. */
+    public void awaitWitnesses(int shard) {
+        command(shard, Raft::awaitWitnesses);
+    }
 
-/** Has a replica that has just started ask these nodes too, whatever members its log has. */
-public void nameWitnesses(int shard, List<Integer> nodes) {
-command(shard, raft -> raft.onWitnesses(nodes));
-}
+    /** Has a replica that has just started ask these nodes too, whatever members its log has. */
+    public void nameWitnesses(int shard, List<Integer> nodes) {
+        command(shard, raft -> raft.onWitnesses(nodes));
+    }
 
-/** Takes a {@link PeerMessage}. */
+    /** Takes a {@link PeerMessage}. */
     public void onMessage(int fromNode, Message message) {
         if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
@@ -377,11 +377,13 @@ command(shard, raft -> raft.onWitnesses(nodes));
     }
 
     /** A blank replica commits nothing, though its log may be at a point where this node was the only voter. */
-private boolean hasOnlyCopy() {
-return all.stream().anyMatch(replica -> replica.isOnlyCopy() && !replica.raft().hardState().blank());
-}
+    private boolean hasOnlyCopy() {
+        return all.stream()
+                .anyMatch(replica ->
+                        replica.isOnlyCopy() && !replica.raft().hardState().blank());
+    }
 
-private void saveProcesses(List<KnownProcess> some) {
+    private void saveProcesses(List<KnownProcess> some) {
         commits.write(new Stored.Met(some), new Footprint());
     }
 
@@ -490,7 +492,8 @@ private void saveProcesses(List<KnownProcess> some) {
 
     private final class ContactEvents implements Contact.Listener {
         @Override
-        public void onRestarted(int node) {
+        public void onRestarted(int node, long incarnation) {
+            commits.whenDurable(() -> contacts.get(node).onRemembered(incarnation));
             all.forEach(replica -> replica.touch().onPeerRestarted(node));
         }
 

@@ -23,6 +23,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
      * @param diskFull whether the sender's disk is full
      * @param heard the {@code sequence} of the receiver's last message, if there is an {@code echo}
      * @param processes those of the nodes that the sender deals with, until it knows that the receiver has them
+     * @param remembers whether the sender has saved that the process which it hears runs as the receiver's node
      */
     @Tag(80)
     public record PeerMessage(
@@ -34,7 +35,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             List<RaftMessage> raftMessages,
             boolean diskFull,
             long heard,
-            List<KnownProcess> processes)
+            List<KnownProcess> processes,
+            boolean remembers)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
             @Override
@@ -48,6 +50,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeByte(message.diskFull() ? 1 : 0);
                 out.writeSigned(message.heard());
                 Records.writeList(out, KnownProcess.class, message.processes());
+                out.writeByte(message.remembers() ? 1 : 0);
             }
 
             @Override
@@ -61,7 +64,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                         Records.readList(in, RaftMessage.class),
                         in.readByte() != 0,
                         in.readSigned(),
-                        Records.readList(in, KnownProcess.class));
+                        Records.readList(in, KnownProcess.class),
+                        in.readByte() != 0);
             }
         };
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class JournalTest {
+    static final int MARK_BYTES = 20;
     private static final int SEGMENT = 2048;
 
     private final World world = new World(1);
@@ -63,7 +64,7 @@ class JournalTest {
             save("record %5d".formatted(i));
             journal.releaseBefore(journal.releaseWanted());
         }
-        assertThat(disk.usedBytes()).isLessThanOrEqualTo(8 * SEGMENT);
+        assertThat(disk.usedBytes()).isLessThanOrEqualTo(8 * SEGMENT + MARK_BYTES);
         restart();
         assertThat(replayed).isSorted().doesNotHaveDuplicates().endsWith("record  2999");
     }

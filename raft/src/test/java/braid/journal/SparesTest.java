@@ -43,7 +43,7 @@ final class SparesTest {
 
         world.runFor(Duration.ofSeconds(5));
 
-        assertThat(host.disk().usedBytes()).isLessThanOrEqualTo(13L * SEGMENT);
+        assertThat(host.disk().usedBytes()).isLessThanOrEqualTo(13L * SEGMENT + JournalTest.MARK_BYTES);
     }
 
     private void burst() {

@@ -108,21 +108,21 @@ class RepairTest {
     }
 
     @Test
-void aMoveThatWaitsForOneNewcomerStillOutlivesADeathAndARestart() {
-cluster.host(E).disk().setStalled(true);
-cluster.replicas(A).changeMembers(0, List.of(E, D, C));
-cluster.await(() -> cluster.status(D) != null && cluster.status(D).trusted());
-cluster.run(1_000);
+    void aMoveThatWaitsForOneNewcomerStillOutlivesADeathAndARestart() {
+        cluster.host(E).disk().setStalled(true);
+        cluster.replicas(A).changeMembers(0, List.of(E, D, C));
+        cluster.await(() -> cluster.status(D) != null && cluster.status(D).trusted());
+        cluster.run(1_000);
 
-cluster.kill(A);
-cluster.run(15_000);
-cluster.kill(B);
-cluster.start(B);
+        cluster.kill(A);
+        cluster.run(15_000);
+        cluster.kill(B);
+        cluster.start(B);
 
-cluster.write("afterwards");
-}
+        cluster.write("afterwards");
+    }
 
-@Test
+    @Test
     void statusSaysWhichNodeIsSafeToStopAndWhichAStuckShardWaitsFor() {
         assertThat(List.of(A, B, C)).allMatch(cluster.status(A)::survivesLossOf);
         cluster.kill(C);

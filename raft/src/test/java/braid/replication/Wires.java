@@ -98,7 +98,8 @@ final class Wires {
                         List.of(raftMessage),
                         false,
                         last.heard(),
-                        List.of()));
+                        List.of(),
+                        false));
     }
 
     PeerMessage last(int from, int to) {
@@ -124,7 +125,8 @@ final class Wires {
                 kept,
                 whole.diskFull(),
                 whole.heard(),
-                whole.processes());
+                whole.processes(),
+                whole.remembers());
         messages++;
         raftMessages += message.raftMessages().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);

@@ -1,7 +1,5 @@
 package braid.history;
 
-import java.util.concurrent.Callable;
-import java.util.Set;
 import braid.history.WindowEncoder.Logged;
 import braid.journal.RecordAddress;
 import braid.link.Futures;
@@ -15,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -255,7 +255,8 @@ public final class History {
     }
 
     public void delete() {
-        deleted = true; forget(damage);
+        deleted = true;
+        forget(damage);
         sealer.abandon();
         inventory.deleteAll();
         archive.onDeleted(this);
@@ -308,9 +309,9 @@ public final class History {
                     return guarded(job); // The file may have gone for a good reason.
                 }
                 if (noteDamage(found)) {
-onWriter(() -> writer.markDamaged(found.stamp()));
-}
-return Futures.refused(
+                    onWriter(() -> writer.markDamaged(found.stamp()));
+                }
+                return Futures.refused(
                         ErrorCode.UNAVAILABLE,
                         "This node's history of shard %d is damaged, and is being repaired from another replica (%s)."
                                 .formatted(shard, found.getMessage()));
@@ -350,8 +351,8 @@ return Futures.refused(
                 .thenCompose(surveyed -> borrowing.findLost())
                 .thenAccept(lost -> lost.forEach(this::addDamage))
                 .thenCompose(noted -> archive.writer(shard).submit(() -> writer.repairsBegun(trimmedThrough)))
-                .thenAccept(starts ->
-                        starts.forEach(start -> addDamage(new DamageException(start, "it was not mended before the node stopped"))));
+                .thenAccept(starts -> starts.forEach(
+                        start -> addDamage(new DamageException(start, "it was not mended before the node stopped"))));
         Futures.whenDone(archive.loop(), checked, noted -> checkedAtStart = true, archive.loop()::fail);
     }
 
@@ -364,27 +365,27 @@ return Futures.refused(
     }
 
     /** Returns whether that is news. */
-private boolean noteDamage(DamageException found) {
-int known = damage.size();
-if (known < MAX_NOTED_DAMAGE) {
-addDamage(found);
-}
-return damage.size() > known;
-}
+    private boolean noteDamage(DamageException found) {
+        int known = damage.size();
+        if (known < MAX_NOTED_DAMAGE) {
+            addDamage(found);
+        }
+        return damage.size() > known;
+    }
 
-private void forget(Set<Long> mended) {
-for (long stamp : mended) {
-onWriter(() -> {
-writer.endRepair(stamp);
-return true;
-});
-}
-mended.clear();
-}
+    private void forget(Set<Long> mended) {
+        for (long stamp : mended) {
+            onWriter(() -> {
+                writer.endRepair(stamp);
+                return true;
+            });
+        }
+        mended.clear();
+    }
 
-private void onWriter(Callable<Boolean> job) {
-Futures.whenDone(archive.loop(), archive.writer(shard).submit(job), done -> {}, archive.loop()::fail);
-}
+    private void onWriter(Callable<Boolean> job) {
+        Futures.whenDone(archive.loop(), archive.writer(shard).submit(job), done -> {}, archive.loop()::fail);
+    }
 
     private void addDamage(DamageException found) {
         if (!deleted && damage.add(found.stamp())) {

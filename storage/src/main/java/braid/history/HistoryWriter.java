@@ -72,17 +72,17 @@ final class HistoryWriter {
     }
 
     /** Stores what no check at the next start would find. Returns false if there is no room even for that. */
-boolean markDamaged(long start) throws IOException {
-try {
-beginRepair(start);
-} catch (Disk.FullException noRoom) {
-return false;
-}
-disk.syncFolder();
-return true;
-}
+    boolean markDamaged(long start) throws IOException {
+        try {
+            beginRepair(start);
+        } catch (Disk.FullException noRoom) {
+            return false;
+        }
+        disk.syncFolder();
+        return true;
+    }
 
-void endRepair(long start) throws IOException {
+    void endRepair(long start) throws IOException {
         disk.delete(REPAIRING + HistoryFile.name(shard, start));
     }
 

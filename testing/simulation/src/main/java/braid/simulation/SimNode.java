@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
@@ -17,7 +15,9 @@ import braid.testing.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
@@ -177,11 +177,13 @@ final class SimNode {
     }
 
     /** Lists so many founders in the node's file, as an operator does once a cluster has grown. */
-void listFounders(int count) {
-config = at(name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
-}
+    void listFounders(int count) {
+        config = at(
+                name(), IntStream.range(0, count).mapToObj(SimNode::addressOf).toList());
+    }
 
-private NodeConfig at(String machine, List<String> founders) { String address = machine + ":7400";
+    private NodeConfig at(String machine, List<String> founders) {
+        String address = machine + ":7400";
         return new NodeConfig(
                 config.id(),
                 address,

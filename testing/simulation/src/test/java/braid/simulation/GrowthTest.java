@@ -1,14 +1,13 @@
 package braid.simulation;
 
-import braid.model.View;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.catalog.Schema;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
+import braid.model.View;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -56,7 +55,7 @@ class GrowthTest extends Story {
         beginAlone();
         SimDisk.Image early = disk().copy();
         grow();
-        node(0).listFounders(3);
+
         node(0).host.crash();
         if (leavesNoTrace) {
             disk().restore(early);
@@ -179,6 +178,7 @@ class GrowthTest extends Story {
             cluster.addNode();
         }
         awaitThreeCopies();
+        node(0).listFounders(3);
     }
 
     private void awaitThreeCopies() {
@@ -200,7 +200,8 @@ class GrowthTest extends Story {
     /** The second start finds a journal in which the damage no longer shows. */
     private void assertWaitsForTheOthers() {
         writer = new SimWriter(cluster); // The earlier clients know only the first node.
-cluster.remember(world.await(cluster.client(cluster.newHost("admin")).admin().createTable("payroll", 4)));
+        cluster.remember(
+                world.await(cluster.client(cluster.newHost("admin")).admin().createTable("payroll", 4)));
         save(20, i -> "without the first " + i);
         cutFromPeers(node(0));
         for (int start = 0; start < 2; start++) {

@@ -55,6 +55,7 @@ final class HandBackTest extends Story {
                                 .toList(),
                         all.diskFull(),
                         all.heard(),
-                        all.processes()));
+                        all.processes(),
+                        all.remembers()));
     }
 }

@@ -1,8 +1,5 @@
 package braid.simulation;
 
-import braid.replication.ReplicaStatus;
-import braid.testing.SimDisk;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -10,10 +7,13 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.replication.ReplicaStatus;
+import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,22 +70,22 @@ class OldProcessTest extends Story {
     }
 
     @Test
-void theNewProcessCountsOnlyOnceAPeerWouldRememberIt() {
-start(3, 3, 30, 1);
-settle();
-network.isolate(node(2).name());
-pass(2);
-SimDisk.Image folder = node(2).host.disk().copy();
-List.of(0, 1).forEach(peer -> node(peer).host.disk().setStalled(true));
-node(2).moveTo(cluster.newHost("spare"), true, folder);
-pass(4);
-assertThat(node(2).node().shards().replicas().statuses()).noneMatch(ReplicaStatus::trusted);
+    void theNewProcessCountsOnlyOnceAPeerWouldRememberIt() {
+        start(3, 3, 30, 1);
+        settle();
+        network.isolate(node(2).name());
+        pass(2);
+        SimDisk.Image folder = node(2).host.disk().copy();
+        List.of(0, 1).forEach(peer -> node(peer).host.disk().setStalled(true));
+        node(2).moveTo(cluster.newHost("spare"), true, folder);
+        pass(4);
+        assertThat(node(2).node().shards().replicas().statuses()).noneMatch(ReplicaStatus::trusted);
 
-node(1).host.disk().setStalled(false);
-save(30, i -> "afterwards" + i);
-}
+        node(1).host.disk().setStalled(false);
+        save(30, i -> "afterwards" + i);
+    }
 
-private void befall(Peer peer) {
+    private void befall(Peer peer) {
         switch (peer) {
             case RUNS_ON -> {}
             case RESTARTS -> node(1).restart();

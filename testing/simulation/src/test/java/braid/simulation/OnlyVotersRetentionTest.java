@@ -41,7 +41,9 @@ class OnlyVotersRetentionTest extends Story {
         pass(25);
         assertThat(cluster.votersOf(0)).hasSize(1);
         assertThat(cluster.votersOf(SHARDS - 1)).hasSize(3);
-        await(() -> cluster.isHealthy() && IntStream.range(0, SHARDS).allMatch(shard -> cluster.votersOf(shard).size() == 3));
+        await(() -> cluster.isHealthy()
+                && IntStream.range(0, SHARDS)
+                        .allMatch(shard -> cluster.votersOf(shard).size() == 3));
         await(() -> node(0).counter("history_damaged_shards") == 0);
     }
 

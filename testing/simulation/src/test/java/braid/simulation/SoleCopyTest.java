@@ -1,11 +1,9 @@
 package braid.simulation;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
@@ -24,8 +22,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a cluster of one node, nothing can repair the journal. */
@@ -48,7 +48,7 @@ class SoleCopyTest extends Story {
         saveTheValuesAndStop();
         disk.flipBit("journal-0", 26);
 
-assertRefusesToStart();
+        assertRefusesToStart();
     }
 
     @ParameterizedTest
@@ -101,64 +101,67 @@ assertRefusesToStart();
     }
 
     @Test
-void theLossOfTheMarkTogetherWithTheJournalsEndStopsTheStart() throws IOException {
-saveTheValuesAndStop();
-try (Disk.File file = disk.open("journal-0")) {
-file.truncate(contentOf("journal-0").indexOf(VALUES.get(2)));
-file.sync();
-}
-disk.delete("journal.end");
-disk.syncFolder();
+    void theLossOfTheMarkTogetherWithTheJournalsEndStopsTheStart() throws IOException {
+        saveTheValuesAndStop();
+        try (Disk.File file = disk.open("journal-0")) {
+            file.truncate(contentOf("journal-0").indexOf(VALUES.get(2)));
+            file.sync();
+        }
+        disk.delete("journal.end");
+        disk.syncFolder();
 
-assertRefusesToStart();
-}
+        assertRefusesToStart();
+    }
 
-/** After a purge the journal begins with each shard's checkpoint, and no earlier state of it is left to go back to. */
-@ParameterizedTest
-@MethodSource("twentieths")
-void aPurgedJournalLosesNoShardThatTheRefusalHasNotNamed(int twentieth) throws IOException {
-saveTheValuesAndStop();
-node(0).restart();
-pass(70);
-crash();
-String file = newestFile();
-int filled = contentOf(file).replace('\0', ' ').stripTrailing().length();
-disk.flipBit(file, filled * twentieth / 20);
-String refusal = catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
-disk.create("accept-loss").close();
-disk.syncFolder();
-if (refusal.contains("No log is left")) {
-assertThatThrownBy(() -> Node.start(restarted(), node(0).config)).hasMessage(refusal);
-disk.create("accept-total-loss").close();
-disk.syncFolder();
-}
+    /** After a purge the journal begins with each shard's checkpoint, and no earlier state of it is left to go back to. */
+    @ParameterizedTest
+    @MethodSource("twentieths")
+    void aPurgedJournalLosesNoShardThatTheRefusalHasNotNamed(int twentieth) throws IOException {
+        saveTheValuesAndStop();
+        node(0).restart();
+        pass(70);
+        crash();
+        String file = newestFile();
+        int filled = contentOf(file).replace('\0', ' ').stripTrailing().length();
+        disk.flipBit(file, filled * twentieth / 20);
+        String refusal =
+                catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
+        disk.create("accept-loss").close();
+        disk.syncFolder();
+        if (refusal.contains("No log is left")) {
+            assertThatThrownBy(() -> Node.start(restarted(), node(0).config)).hasMessage(refusal);
+            disk.create("accept-total-loss").close();
+            disk.syncFolder();
+        }
 
-node(0).restart();
-pass(4);
-if (refusal.contains("recover all")) {
-world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
-}
-world.await(cluster.operator.admin().recordRestore());
-awaitHealth();
+        node(0).restart();
+        pass(4);
+        if (refusal.contains("recover all")) {
+            world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+        }
+        world.await(cluster.operator.admin().recordRestore());
+        awaitHealth();
 
-assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
-.extracting(change -> change.value().text())
-.containsExactlyElementsOf(IntStream.range(0, VALUES.size())
-.filter(i -> !refusal.contains("No log is left of shard " + i % 2 + ","))
-.mapToObj(VALUES::get).toList());
-assertThat(disk.list("accept-")).isEmpty();
-}
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .extracting(change -> change.value().text())
+                .containsExactlyElementsOf(IntStream.range(0, VALUES.size())
+                        .filter(i -> !refusal.contains("No log is left of shard " + i % 2 + ","))
+                        .mapToObj(VALUES::get)
+                        .toList());
+        assertThat(disk.list("accept-")).isEmpty();
+    }
 
-static IntStream twentieths() {
-return IntStream.range(0, 20);
-}
+    static IntStream twentieths() {
+        return IntStream.range(0, 20);
+    }
 
-@Test
+    @Test
     void aMissingJournalStopsTheStart() throws IOException {
         saveTheValuesAndStop();
-        disk.list("journal-").forEach(disk::delete); disk.syncFolder();
+        disk.list("journal-").forEach(disk::delete);
+        disk.syncFolder();
 
-assertRefusesToStart("accept-total-loss");
+        assertRefusesToStart("accept-total-loss");
     }
 
     @Test
@@ -280,9 +283,11 @@ assertRefusesToStart("accept-total-loss");
         }
     }
 
-    private void assertRefusesToStart() { assertRefusesToStart("accept-loss"); }
+    private void assertRefusesToStart() {
+        assertRefusesToStart("accept-loss");
+    }
 
-private void assertRefusesToStart(String consent) {
+    private void assertRefusesToStart(String consent) {
         long written = disk.bytesWritten();
         assertThatThrownBy(() -> Node.start(restarted(), node(0).config))
                 .hasMessageContainingAll("only copy", "backup", consent);
