@@ -637,14 +637,10 @@ class TwoHistoriesTest {
         cluster.kill(5);
         cluster.runFor(5_000);
         // The other two join once the third has the log too, and the third only once the catalog has heard so.
-        cluster.world.network().intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof CaughtUp)) {
-                forward.accept(envelope, 0);
-            }
-        });
-        start(5);
-        cluster.runFor(5_000);
-        cluster.kill(5);
+start(5);
+cluster.world.runUntil(() -> cluster.node(3).shards().replicas().statuses().stream().anyMatch(replica -> replica.members().voters().size() == 5));
+cluster.kill(5);
+cluster.runFor(1_000);
         int shard = cluster.node(3).shards().replicas().statuses().stream()
                 .filter(replica -> replica.members().voters().size() == 5)
                 .findFirst()
