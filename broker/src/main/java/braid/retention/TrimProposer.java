@@ -213,8 +213,7 @@ final class TrimProposer {
                 .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
                 .sorted()
                 .toArray();
-        // The only voter after a forced recovery must not delete by its own clock alone.
-        return votes.length == 1 && context.catalog().nodes() > 1 ? 0 : votes[(votes.length - 1) / 2];
+        return votes[(votes.length - 1) / 2];
     }
 
     /** Needless files take the room of changes, so the time of day judges only the one that may be from before a restart. */

@@ -67,6 +67,7 @@ final class SoleCopies {
         return context.catalog().all(Schema.HOLDING, "").stream()
                 .filter(test)
                 .map(Schema.Holding::shard)
+                .sorted()
                 .toList();
     }
 

@@ -8,7 +8,6 @@ import braid.client.Admin;
 import braid.control.ForcedRecovery;
 import braid.control.StoppedNodes;
 import braid.control.TestCluster;
-import braid.metadata.ControlProtocol.CaughtUp;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
@@ -637,10 +636,11 @@ class TwoHistoriesTest {
         cluster.kill(5);
         cluster.runFor(5_000);
         // The other two join once the third has the log too, and the third only once the catalog has heard so.
-start(5);
-cluster.world.runUntil(() -> cluster.node(3).shards().replicas().statuses().stream().anyMatch(replica -> replica.members().voters().size() == 5));
-cluster.kill(5);
-cluster.runFor(1_000);
+        start(5);
+        cluster.world.runUntil(() -> cluster.node(3).shards().replicas().statuses().stream()
+                .anyMatch(replica -> replica.members().voters().size() == 5));
+        cluster.kill(5);
+        cluster.runFor(1_000);
         int shard = cluster.node(3).shards().replicas().statuses().stream()
                 .filter(replica -> replica.members().voters().size() == 5)
                 .findFirst()
