@@ -100,7 +100,8 @@ final class Offers {
         }
         return history.copies()
                 .check(stamp, part, PARTS_AT_ONCE)
-                .handle((read, refusal) -> {
+                .exceptionally(refusal -> null)
+                .thenCompose(read -> {
                     if (read == null) {
                         boolean trimmed = stamp < history.trimmedThrough();
                         return checkFrom(history, trimmed ? stamp : history.nextStartAfter(stamp), 0, through);
@@ -108,7 +109,6 @@ final class Offers {
                     return read.nextPart() < read.outline().parts()
                             ? checkFrom(history, stamp, read.nextPart(), through)
                             : checkFrom(history, read.outline().through(), 0, through);
-                })
-                .thenCompose(rest -> rest);
+                });
     }
 }
