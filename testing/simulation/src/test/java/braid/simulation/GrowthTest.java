@@ -115,7 +115,7 @@ class GrowthTest extends Story {
     @ParameterizedTest
     @MethodSource("runs")
     void aClusterGrowsUnderRandomFaultsAndThenOutlivesDamageAnywhereInAJournal(int run) {
-        world.random().ints(run * 1_000L).sum();
+        var unused = world.random().ints(run * 1_000L).sum(); // Every story has the same seed.
         start(new Plan(run % 4 == 0 ? 2 : 1, 3, Policy.DEFAULT, run % 3 == 0 ? SMALL : Tuning.DEFAULT), 20, 2);
         List<SimHost> clients = new ArrayList<>();
         Traffic traffic = new Traffic(cluster, List.of(orders), clients);
