@@ -96,7 +96,7 @@ public final class Subscriptions {
                         catalog.checksumOfRecovery(catalog.recoveries().size()),
                         current && catalog.get(Schema.PROPOSAL, feed.id()) == null,
                         catalog.dates(),
-                        context.loop().wallMicros() / 1000)));
+                        context.clock().millis())));
     }
 
     private CompletableFuture<FoundRecovery> findRecovery(int checksum) {

@@ -13,6 +13,7 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
+import braid.protocol.Arguments;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
@@ -22,6 +23,7 @@ import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,9 +31,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stamps that "earliest" and "latest" stand for. */
+/** Finds the stamps that "earliest", "latest" and times stand for. */
 public final class Locator {
     private final NodeContext context;
 
@@ -84,7 +87,35 @@ public final class Locator {
         return switch (request.edge()) {
             case EARLIEST -> earliest(feed, views, shards);
             case LATEST -> latest(feed, views, shards, request);
+            case TIME, AGE ->
+                context.clock()
+                        .compare()
+                        .thenCompose(now -> byTime(request, now, () -> latest(feed, views, shards, request)));
         };
+    }
+
+    /** A leader whose clock is behind goes on stamping before a time that has passed. So such a start goes no further than the end. */
+    private CompletableFuture<Located> byTime(
+            Locate request, long nowMillis, Supplier<CompletableFuture<Located>> end) {
+        Arguments.require(request.millis() >= 0, "A time or an age cannot be negative.");
+        long millis = request.edge() == Edge.AGE ? Math.max(0, nowMillis - request.millis()) : request.millis();
+        long first = context.catalog().dates().firstStampAt(millis, nowMillis);
+        Located dated = new Located(Math.max(Stamps.NONE, first - 1), 0);
+        boolean isFuture = millis > nowMillis;
+        if (dated.stamp() == Stamps.NONE || (isFuture && !context.clock().mayHaveReached(millis))) {
+            return completedFuture(dated);
+        }
+        return end.get().thenApply(closed -> {
+            if (dated.stamp() <= closed.stamp()) {
+                return dated;
+            } else if (isFuture) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Node %d reaches too few clocks that agree to tell whether %s is still to come."
+                                .formatted(context.self(), Instant.ofEpochMilli(millis)));
+            }
+            return closed;
+        });
     }
 
     /** The end of a stream lies beyond its last hand-off, so the shards that it had before have no say in it. */
@@ -92,7 +123,7 @@ public final class Locator {
         if (request.firstLayout()) {
             return feed.layouts().subList(0, 1);
         }
-        return request.edge() == Edge.LATEST ? List.of(feed.layout()) : feed.keptLayouts();
+        return request.edge() == Edge.EARLIEST ? feed.keptLayouts() : List.of(feed.layout());
     }
 
     /**

@@ -5,11 +5,11 @@ import braid.host.Loop;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.peer.PeerProtocol.BelievedClock;
 import braid.peer.PeerProtocol.ClockRead;
 import braid.peer.PeerProtocol.ReadBelievedClock;
 import braid.peer.PeerProtocol.ReadClock;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,12 +35,17 @@ public final class ClockJudge {
     private static final long PATIENCE_MICROS = 1_000_000;
     private static final long COMPARISON_LIFE_MICROS = 60_000_000;
 
-    /** Both readings are times less the monotonic clock's. */
-    private record Comparison(long agreed, long own, long atMicros) {}
+    /**
+     * The readings are times less the monotonic clock's.
+     *
+     * @param latest the median of the clocks, believed or not; or the highest number, if no second clock answered
+     */
+    private record Comparison(long agreed, long latest, long own, long atMicros) {}
 
     private final Loop loop;
     private final Catalog catalog;
     private final Peers peers;
+    private final int self;
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
     private final Set<Integer> asked = new TreeSet<>();
 
@@ -49,9 +54,10 @@ public final class ClockJudge {
 
     private long confirmed;
     private boolean wasBelieved;
-    private Comparison comparison = new Comparison(0, 0, Long.MIN_VALUE / 2);
+    private Comparison comparison = new Comparison(0, 0, 0, Long.MIN_VALUE / 2);
 
-    public ClockJudge(Loop loop, Catalog catalog, Peers peers) {
+    public ClockJudge(Loop loop, Catalog catalog, Peers peers, int self) {
+        this.self = self;
         this.loop = loop;
         this.catalog = catalog;
         this.peers = peers;
@@ -65,7 +71,8 @@ public final class ClockJudge {
                 ReadBelievedClock.class,
                 (link, read) -> isUncompared()
                         ? Futures.refused(ErrorCode.UNAVAILABLE, "The node has yet to compare its clock.")
-                        : CompletableFuture.completedFuture(new ClockRead(believedReading() + loop.nowMicros())));
+                        : CompletableFuture.completedFuture(
+                                new BelievedClock(believedReading() + loop.nowMicros(), loop.wallMicros())));
     }
 
     /** Returns milliseconds since 1970, by a recent comparison if there is one, and otherwise as far as the clock is believed. */
@@ -77,28 +84,45 @@ public final class ClockJudge {
 
     /** Gives {@link #millis} once that is the median of what this node and its neighbours believe. Never fails. */
     public CompletableFuture<Long> compare() {
-        List<Integer> others =
+        List<Integer> alive =
                 heardAtMicros.keySet().stream().filter(this::isAlive).toList();
         List<Long> beliefs = new ArrayList<>();
-        CompletableFuture<Boolean> heard = Futures.all((others.isEmpty() ? catalog.replicasOf(Catalog.SHARD) : others)
-                        .stream()
-                                .map(node -> peers.call(node, new ReadBelievedClock())
-                                        .handle((read, silent) ->
-                                                read != null && beliefs.add(read.wallMicros() - loop.nowMicros())))
-                                .toList())
-                .thenApply(all -> true);
-        return Futures.within(loop, PATIENCE_MICROS, heard, false).thenApply(inTime -> {
+        List<Long> shown = new ArrayList<>();
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (int node : alive.isEmpty() ? catalog.replicasOf(Catalog.SHARD) : alive) {
+            if (node != self) {
+                CompletableFuture<Boolean> heard = peers.call(node, new ReadBelievedClock())
+                        .thenApply(read -> {
+                            beliefs.add(read.believedMicros() - loop.nowMicros());
+                            return shown.add(read.wallMicros() - loop.nowMicros());
+                        });
+                answers.add(Futures.within(loop, PATIENCE_MICROS, heard, false));
+            }
+        }
+        return Futures.all(answers).thenApply(all -> {
             if (beliefs.isEmpty() || !isUncompared()) {
                 beliefs.add(believedReading());
             }
-            Collections.sort(beliefs);
-            long median = beliefs.get(beliefs.size() / 2);
+            shown.add(ownReading());
             // The others' readings are late by their trips, so they do not overrule a clock that is just ahead of them.
+            long median = median(beliefs);
             long lead = believedReading() - median;
             comparison = new Comparison(
-                    lead > 0 && lead <= LEEWAY_MICROS ? median + lead : median, ownReading(), loop.nowMicros());
+                    lead > 0 && lead <= LEEWAY_MICROS ? median + lead : median,
+                    shown.size() == 1 && catalog.nodes() > 1 ? Long.MAX_VALUE : median(shown),
+                    ownReading(),
+                    loop.nowMicros());
             return millis();
         });
+    }
+
+    /** Returns whether the last comparison leaves it possible that a time has come. */
+    public boolean mayHaveReached(long millis) {
+        return millis - loop.nowMicros() / 1000 <= comparison.latest / 1000;
+    }
+
+    private static long median(List<Long> readings) {
+        return readings.stream().sorted().toList().get(readings.size() / 2);
     }
 
     /** Returns whether the node has neighbours, and has read none of their clocks since its start. */

@@ -15,7 +15,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers} and clocks. Tags 79, 115, 340 to 349, 363 to 365, and 619. */
+/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers} and clocks. Tags 79, 115, 340 to 349, 363 to 365, 618 and 619. */
 public final class PeerProtocol implements Vocabulary.Protocol {
     @Tag(340)
     public record WhoLeads(int shard) implements Request<Guess> {}
@@ -70,7 +70,10 @@ public final class PeerProtocol implements Vocabulary.Protocol {
 
     /** Asks for a node's clock as far as it is believed. One that has just started refuses. */
     @Tag(619)
-    public record ReadBelievedClock() implements Request<ClockRead> {}
+    public record ReadBelievedClock() implements Request<BelievedClock> {}
+
+    @Tag(618)
+    public record BelievedClock(long believedMicros, long wallMicros) implements Message {}
 
     /** Refuses a client, whose messages have limits that a detour would get round. */
     public static void requireNode(Link sender) {

@@ -23,7 +23,6 @@ import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
-import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Message;
 import java.util.ArrayList;
@@ -217,10 +216,7 @@ public final class Groups {
 
     private CompletableFuture<Located> locate(String group, Start start, Described described) {
         return start.locateForGroup(
-                described,
-                client.loop(),
-                edge -> client.call(new Locate(described.feed().id(), List.of(), edge)),
-                () -> client.call(new GetGroupTicket(group)));
+                described, client.loop(), client::call, () -> client.call(new GetGroupTicket(group)));
     }
 
     private static Kind kindFor(int stream) {

@@ -81,14 +81,15 @@ final class ReaderOpener {
 
     /** Returns the stamp at which these streams start, or with none named, all. */
     CompletableFuture<Located> locateStart(Described described, List<Integer> streams) {
-        return options.start.locate(described, switchboard.nodes.loop, edge -> locate(described.feed(), streams, edge));
+        return options.start.locate(
+                described, streams, options.readsFirstLayout(), switchboard.nodes.loop, this::locate);
     }
 
     CompletableFuture<Located> locateGroup(Described described, String group) {
         return options.start.locateForGroup(
                 described,
                 switchboard.nodes.loop,
-                edge -> locate(described.feed(), List.of(), edge),
+                this::locate,
                 () -> switchboard.nodes.call(new GetGroupTicket(group), options.via));
     }
 
@@ -125,7 +126,11 @@ final class ReaderOpener {
 
     private CompletableFuture<Located> locate(Feed feed, List<Integer> streams, Edge edge) {
 
-        return switchboard.nodes.call(new Locate(feed.id(), streams, edge, options.readsFirstLayout()), options.via);
+        return locate(new Locate(feed.id(), streams, edge, options.readsFirstLayout()));
+    }
+
+    private CompletableFuture<Located> locate(Locate request) {
+        return switchboard.nodes.call(request, options.via);
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {

@@ -9,6 +9,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
+import braid.model.Position;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -22,7 +23,6 @@ import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
-import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +96,7 @@ final class SeekPlanner {
                 Located origin = new Located(first.position().completeStamp(), first.recoveries());
                 return completedFuture(request(feed, everyStream ? origin : null, moved));
             }
-            return to.locate(described, client.loop(), edge -> client.call(new Locate(feed.id(), List.of(), edge)))
+            return to.locate(described, List.of(), false, client.loop(), client::call)
                     .thenApply(at -> stream == null
                             ? request(feed, at, List.of())
                             : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0))));
@@ -174,7 +174,9 @@ final class SeekPlanner {
         }
         CompletableFuture<Offset> found = start.isEdge()
                 ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
-                : client.call(FindOffset.after(feed.id(), partition, start.position(described, client.loop())));
+                : start.locate(described, List.of(partition), true, client.loop(), client::call)
+                        .thenCompose(
+                                at -> client.call(FindOffset.after(feed.id(), partition, Position.passed(at.stamp()))));
         return found.thenApply(point -> {
             if (point.stranded() > 0) {
                 throw new BraidException(

@@ -10,7 +10,9 @@ import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -26,38 +28,40 @@ public final class Start {
 
     final List<Cursor> cursors;
     private final @Nullable Edge edge;
-    private final long stamp;
-    /** Whether the stamp stands for a time, which the cluster may give another stamp. */
-    private final boolean isTime;
 
-    private Start(List<Cursor> cursors, @Nullable Edge edge, long stamp) {
-        this(cursors, edge, stamp, false);
-    }
+    /** Without an edge, a stamp. With one, its milliseconds, if it has any. */
+    private final long value;
 
-    private Start(List<Cursor> cursors, @Nullable Edge edge, long stamp, boolean isTime) {
-        this.isTime = isTime;
+    private Start(List<Cursor> cursors, @Nullable Edge edge, long value) {
         this.cursors = cursors;
         this.edge = edge;
-        this.stamp = stamp;
+        this.value = value;
     }
 
     /** Starts with the oldest change of each shard that is within retention. */
     public static Start earliest() {
-        return new Start(List.of(), Edge.EARLIEST, NO_STAMP);
+        return new Start(List.of(), Edge.EARLIEST, 0);
     }
 
     /** Starts now: no write that is sent after the reader has opened is missed. */
     public static Start latest() {
-        return new Start(List.of(), Edge.LATEST, NO_STAMP);
+        return new Start(List.of(), Edge.LATEST, 0);
     }
 
     /**
-     * Starts with the changes saved at this time or later, by the nodes' clocks. A time in the future is a {@code CONFLICT} if
-     * they have shown it before they were set back.
+     * Starts with the changes saved at this time or later, by the nodes' clocks. If it has passed, no later write is missed. A
+     * time in the future is a {@code CONFLICT} if the clocks have shown it before they were set back.
      */
     public static Start at(Instant time) {
         Instant clamped = time.isBefore(Instant.EPOCH) ? Instant.EPOCH : time.isAfter(LAST_TIME) ? LAST_TIME : time;
-        return new Start(List.of(), null, Stamps.ofMillis(clamped.toEpochMilli()), true);
+        return new Start(List.of(), Edge.TIME, clamped.toEpochMilli());
+    }
+
+    /** Starts {@linkplain #at at} the time that lies so far back by the nodes' clocks. */
+    public static Start ago(Duration age) {
+        require(!age.isNegative(), "An age cannot be negative.");
+        Duration longest = Duration.between(Instant.EPOCH, LAST_TIME);
+        return new Start(List.of(), Edge.AGE, (age.compareTo(longest) < 0 ? age : longest).toMillis());
     }
 
     /** Starts with the changes whose stamps are above this one. */
@@ -79,7 +83,7 @@ public final class Start {
 
     /** Says where the streams start that have no cursor. Without this, such a stream is an error. */
     public Start orElse(Start other) {
-        return new Start(cursors, other.edge, other.stamp, other.isTime);
+        return new Start(cursors, other.edge, other.value);
     }
 
     boolean isEarliest() {
@@ -87,23 +91,12 @@ public final class Start {
     }
 
     boolean isEdge() {
-        return edge != null;
+        return edge == Edge.EARLIEST || edge == Edge.LATEST;
     }
 
     /** Returns whether this says where a stream without a cursor starts. */
     boolean hasFallback() {
-        return edge != null || stamp != NO_STAMP;
-    }
-
-    /** Returns the position of a start by time. */
-    Position position(Described described, Loop clock) {
-        return Position.passed(stampIn(described, clock));
-    }
-
-    private long stampIn(Described described, Loop clock) {
-        return isTime
-                ? Math.max(Stamps.NONE, described.firstStampAt(Stamps.toMillis(stamp), clock.wallMicros() / 1000) - 1)
-                : stamp;
+        return edge != null || value != NO_STAMP;
     }
 
     Start forAllStreams() {
@@ -111,16 +104,23 @@ public final class Start {
         return this;
     }
 
-    /** Returns the one stamp for the streams that have no cursor. */
+    /** Returns the one stamp for streams that have no cursor: for these, or with none named for all. */
     CompletableFuture<Located> locate(
-            Described described, Loop clock, Function<Edge, CompletableFuture<Located>> locator) {
-        if (edge != null) {
-            return locator.apply(edge);
-        }
+            Described described,
+            List<Integer> streams,
+            boolean firstLayout,
+            Loop clock,
+            Function<Locate, CompletableFuture<Located>> locator) {
         require(
-                stamp != NO_STAMP,
+                hasFallback(),
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
-        return CompletableFuture.completedFuture(new Located(stampIn(described, clock), described.recoveries()));
+        if (edge == null) {
+            return CompletableFuture.completedFuture(new Located(value, described.recoveries()));
+        }
+        if (edge == Edge.TIME) {
+            described.dates().requirePlaced(value, described.nowMillis(), clock.wallMicros() / 1000);
+        }
+        return locator.apply(new Locate(described.feed().id(), streams, edge, firstLayout, value));
     }
 
     /**
@@ -130,13 +130,13 @@ public final class Start {
     CompletableFuture<Located> locateForGroup(
             Described described,
             Loop clock,
-            Function<Edge, CompletableFuture<Located>> locator,
+            Function<Locate, CompletableFuture<Located>> locator,
             Supplier<CompletableFuture<GroupTicket>> tickets) {
-        if (edge == null) {
-            return locate(described, clock, locator);
+        if (!isEdge()) {
+            return locate(described, List.of(), false, clock, locator);
         }
         return tickets.get()
-                .thenCompose(ticket -> locate(described, clock, locator)
+                .thenCompose(ticket -> locate(described, List.of(), false, clock, locator)
                         .thenApply(now -> !ticket.mayBeOfALostGroup()
                                 ? now
                                 : new Located(

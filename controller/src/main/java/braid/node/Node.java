@@ -84,7 +84,7 @@ public final class Node {
                 catalog,
                 peers,
                 new Leaders(loop, catalog, peers),
-                new ClockJudge(loop, catalog, peers),
+                new ClockJudge(loop, catalog, peers, config.id()),
                 beat,
                 rounds,
                 new Counters(host.loop()));

@@ -50,13 +50,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      */
     @Tag(31)
     public record Described(Feed feed, int recoveries, int checksum, boolean atRest, Dates dates, long nowMillis)
-            implements Message {
-        /** Returns the first stamp of a time for a reader whose clock shows {@code readerMillis}, or refuses to guess. */
-        public long firstStampAt(long millis, long readerMillis) {
-            dates.requirePlaced(millis, nowMillis, readerMillis);
-            return dates.firstStampAt(millis, nowMillis);
-        }
-    }
+            implements Message {}
 
     /** Asks, as a user of a feed, for the place of the recovery that has a {@linkplain Described#checksum checksum}. */
     @Tag(43)
@@ -88,16 +82,26 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         /** Before all that retention has not given up, in any shard. */
         EARLIEST,
         /** At or above every write acknowledged before the request, and below every write sent after the reply. */
-        LATEST
+        LATEST,
+        /** Before the changes of a time. Unless that is in the future, it is also below every write sent after the reply. */
+        TIME,
+        /** The same for a time so long ago. */
+        AGE
     }
 
     /**
      * Asks for one stamp for these streams, or if none is named for all. Read from {@link Position#passed} of it.
      *
      * @param firstLayout see {@link View#firstLayout()}
+     * @param millis the time or the age, if the edge is one
      */
     @Tag(34)
-    public record Locate(int feed, List<Integer> streams, Edge edge, boolean firstLayout) implements Request<Located> {
+    public record Locate(int feed, List<Integer> streams, Edge edge, boolean firstLayout, long millis)
+            implements Request<Located> {
+        public Locate(int feed, List<Integer> streams, Edge edge, boolean firstLayout) {
+            this(feed, streams, edge, firstLayout, 0);
+        }
+
         public Locate(int feed, List<Integer> streams, Edge edge) {
             this(feed, streams, edge, false);
         }

@@ -6,7 +6,9 @@ import braid.json.ChangeWriter;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.HandOff;
+import braid.model.Stamps;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,11 @@ record ReadPosition(
     }
 
     View view(boolean finished, Dates dates) {
-        String time = ChangeWriter.time(dates.timeOf(cursor.position().completeStamp()));
+        // Later stamps can have the same millisecond as the last complete one.
+        long complete = cursor.position().completeStamp();
+        long whole = Stamps.ofMillis(Stamps.toMillis(Math.max(complete, complete + 1))) - 1;
+        String time = ChangeWriter.time(
+                Instant.ofEpochMilli(Stamps.toMillis(Math.max(Stamps.NONE, whole)) - dates.leadAt(complete)));
         return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
     }
 

@@ -5,7 +5,6 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.server.Times;
-import java.time.Instant;
 import java.util.Optional;
 
 /** Where to start reading, as users write it. */
@@ -26,7 +25,7 @@ public final class Starts {
         } else if (text.equals("latest")) {
             return Optional.of(Start.latest());
         } else if (text.matches("\\d.{0,39}")) {
-            return Optional.of(Start.at(Times.moment(text, Instant.now())));
+            return Optional.of(Times.moment(text, Start::at, Start::ago));
         }
         if (text.matches("(?!B)[\\p{L}\\d :-]{0,24}")) { // Every cursor starts with B.
             throw new BraidException(

@@ -105,7 +105,7 @@ final class ArchitectureTest {
         List<String> timeTheirWork = List.of("Loop", "TickClock", "RoundMeter", "PageEnd");
         List<String> onlyShowIt = List.of("PageDispatcher", "Subscriber", "Catalog", "Restores");
         List<String> seedACounter = List.of("RunningClock", "Replicas", "ProducerHandover");
-        List<String> others = List.of("Subscriptions", "ProducerSequences", "Start", "Starts", "Group");
+        List<String> others = List.of("ProducerSequences", "Start", "Group");
         Set<String> packages = Stream.of("node", "http", "kafka")
                 .flatMap(ArchitectureTest::withAllBelow)
                 .filter(name -> !name.equals("host.real"))

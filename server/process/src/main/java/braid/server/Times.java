@@ -2,8 +2,10 @@ package braid.server;
 
 import braid.model.BraidException;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,12 +19,14 @@ public final class Times {
 
     private Times() {}
 
-    /** Reads a text that starts with a digit. An age counts back from {@code now}. */
-    public static Instant moment(String text, Instant now) {
+    /** Reads a text that starts with a digit, and hands it on as a time or as an age. */
+    public static <T> T moment(String text, Function<Instant, T> ifTime, Function<Duration, T> ifAge) {
         if (text.matches("\\d+(\\.\\d+)?")) {
             throw notATime(text, "A bare number may be seconds or milliseconds, an age or an offset.");
         }
-        return LOOKS_LIKE_A_DATE.matcher(text).matches() ? time(text) : now.minus(Values.duration(text));
+        return LOOKS_LIKE_A_DATE.matcher(text).matches()
+                ? ifTime.apply(time(text))
+                : ifAge.apply(Values.duration(text));
     }
 
     private static Instant time(String text) {

@@ -28,7 +28,7 @@ final class TimesTest {
                 "1h 30min"
             })
     void everySpellingNamesTheSameMoment(String text) {
-        assertThat(Times.moment(text, NOW)).isEqualTo("2027-01-05T09:30:00Z");
+        assertThat(Times.<Instant>moment(text, time -> time, NOW::minus)).isEqualTo("2027-01-05T09:30:00Z");
     }
 
     @ParameterizedTest
@@ -45,7 +45,7 @@ final class TimesTest {
             2027-02-30T09:30:00Z       | no such day
             """)
     void whatWouldTakeAGuessIsRefused(String text, String cause) {
-        assertThatThrownBy(() -> Times.moment(text, NOW))
+        assertThatThrownBy(() -> Times.<Instant>moment(text, time -> time, NOW::minus))
                 .isInstanceOf(BraidException.class)
                 .hasMessageContaining(cause);
     }

@@ -381,7 +381,7 @@ final class Faults {
 
     private void setClock(SimNode node, Duration offset) {
         node.setClockOffset(offset);
-        cluster.times.onClockStepped();
+        cluster.times.onClockStepped(world.nowMicros());
     }
 
     private void replaceDisk(SimDisk.@Nullable Image backup) {

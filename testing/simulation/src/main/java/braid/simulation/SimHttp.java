@@ -84,6 +84,11 @@ final class SimHttp {
         return this;
     }
 
+    SimHttp only(SimNode node) {
+        nodes = () -> node;
+        return this;
+    }
+
     /** Sends a request such as {@code GET /path}. */
     void send(String request, String body, Listener next) {
         if (socket == null || listener != null || random.nextInt(3) == 0) {

@@ -30,6 +30,7 @@ final class SimHttpReader implements SimHttp.Listener {
     private final RandomGenerator random;
     private final SimHttp http;
     private final int stream;
+    private final LongSupplier passedMillis;
     private final boolean untilNow;
     private final Reading reading;
     private final LongSupplier lowestClockMillis;
@@ -46,6 +47,7 @@ final class SimHttpReader implements SimHttp.Listener {
         this.stream = stream;
         this.from = from;
         this.lowestClockMillis = cluster.times.watchClocks();
+        this.passedMillis = cluster.times.watchPast(cluster.world.nowMicros());
         this.untilNow = untilNow;
         boolean isTime = from.contains(":");
         Cursor cursor = isTime || from.equals("earliest") || from.equals("latest") ? null : Cursor.parse(from);
@@ -80,22 +82,31 @@ final class SimHttpReader implements SimHttp.Listener {
             } else if (from.equals("latest")) {
                 reading.startsAtLatest();
             } else if (from.contains(":")) {
-                Position position = Cursor.parse(start).position();
-                long millis = Instant.parse(from).toEpochMilli();
-                check(
-                        cluster.datings().stream()
-                                .anyMatch(dates -> Stream.concat(
-                                                Stream.of(0L),
-                                                dates.shifts().stream().map(Dates.Shift::leadMillis))
-                                        .anyMatch(lead ->
-                                                position.equals(Position.passed(Stamps.ofMillis(millis + lead) - 1)))),
-                        "A start by time is at another time",
-                        this,
-                        position);
-                cluster.times.onStart(millis, position.stamp(), lowestClockMillis.getAsLong());
-                reading.startsAfter(position);
+                onStartByTime(
+                        Instant.parse(from).toEpochMilli(), Cursor.parse(start).position());
             }
             onCursor(Cursor.parse(start));
+        }
+    }
+
+    private void onStartByTime(long millis, Position position) {
+        List<Position> dated = cluster.datings().stream()
+                .flatMap(dates ->
+                        Stream.concat(Stream.of(0L), dates.shifts().stream().map(Dates.Shift::leadMillis)))
+                .map(lead -> Position.passed(Stamps.ofMillis(millis + lead) - 1))
+                .toList();
+        boolean isExact = dated.contains(position);
+        boolean wasShown = cluster.nodes.stream().anyMatch(node -> node.highestClockMillis() >= millis);
+        check(
+                isExact || (wasShown && dated.stream().anyMatch(position::isBefore)),
+                "A start by time is at another time",
+                this,
+                position);
+        cluster.times.onStart(millis, position.stamp(), lowestClockMillis.getAsLong());
+        if (!isExact || millis <= passedMillis.getAsLong()) {
+            reading.startsInThePast(position, !isExact);
+        } else {
+            reading.startsAfter(position);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** Checks the times that clients are shown: each change has one, and a start by time passes over none that is due. */
 final class Times {
@@ -17,12 +18,16 @@ final class Times {
 
     private record Start(long millis, long afterStamp, long lowestClockMillis) {}
 
+    private static final long DOUBT_MICROS = 5_000_000;
+
     private final List<SimNode> nodes;
     private final Map<Saving, Long> shown = new LinkedHashMap<>();
     private final Map<Write, Long> inReceipts = new HashMap<>();
     private final Map<Write, Long> inKafkaRecords = new LinkedHashMap<>();
     private final List<Start> starts = new ArrayList<>();
     private final List<Long> lowestClockAfterSteps = new ArrayList<>();
+
+    private long calmAtMicros;
 
     Times(List<SimNode> nodes) {
         this.nodes = nodes;
@@ -48,7 +53,18 @@ final class Times {
         starts.add(new Start(millis, afterStamp, lowestClockMillis));
     }
 
-    void onClockStepped() {
+    /**
+     * Returns what gives a time that all clocks but one had passed at this call. There is none if a clock was set just before or since, as nodes
+     * take a moment to compare them.
+     */
+    LongSupplier watchPast(long nowMicros) {
+        long[] clocks = clocksMillis().sorted().toArray();
+        long passed = clocks[Math.min(1, clocks.length - 1)];
+        return () -> nowMicros < calmAtMicros ? 0 : passed;
+    }
+
+    void onClockStepped(long nowMicros) {
+        calmAtMicros = nowMicros + DOUBT_MICROS;
         lowestClockAfterSteps.add(lowestClockMillis());
     }
 
@@ -75,9 +91,10 @@ final class Times {
     }
 
     private long lowestClockMillis() {
-        return nodes.stream()
-                .mapToLong(node -> node.host.loop().wallMicros() / 1000)
-                .min()
-                .orElseThrow();
+        return clocksMillis().min().orElseThrow();
+    }
+
+    private LongStream clocksMillis() {
+        return nodes.stream().mapToLong(node -> node.host.loop().wallMicros() / 1000);
     }
 }

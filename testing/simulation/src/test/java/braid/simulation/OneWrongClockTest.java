@@ -3,13 +3,23 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
+import braid.client.Groups;
 import braid.client.ReadOptions;
+import braid.client.SeekOptions;
 import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.StreamChange;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
 import braid.simulation.SimCluster.Plan;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,5 +91,106 @@ class OneWrongClockTest extends Story {
             wrong.setClockOffset(Duration.ZERO);
             pass(2);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStartAtAPastTimeGivesAllThatASlowLeaderSavesLater(boolean askingThatLeader) {
+        SimNode slow = startWithASlowLeader();
+        String cursor = pageFrom(now().minusSeconds(1), askingThatLeader ? slow : followerOf(0))
+                .get("cursor")
+                .asText();
+        save(keyIn(0));
+
+        assertThat(pageFrom(cursor + "&until_now=true", slow).get("changes")).hasSize(1);
+    }
+
+    @Test
+    void soDoANewGroupAndASeek() {
+        startWithASlowLeader();
+        Groups groups = cluster.operator.groups();
+        Start past = Start.at(now().minusSeconds(1));
+        Cursor made = world.await(groups.checkpoints("new", "changes", past)).get(0);
+        world.await(groups.checkpoints("moved", "changes", Start.earliest()));
+        Cursor moved = world.await(groups.seek("moved", SeekOptions.to(past)))
+                .streams()
+                .get(0)
+                .cursor();
+
+        long saved = save(keyIn(0)).position().stamp();
+
+        assertThat(List.of(made, moved)).allMatch(cursor -> cursor.position().stamp() < saved);
+    }
+
+    @Test
+    void aSlowNodeThatIsCutOffDoesNotTakeThePastForTheFuture() {
+        SimNode slow = startWithASlowLeader();
+        Locate past = new Locate(
+                changes.id(), List.of(), Edge.TIME, false, now().minusSeconds(1).toEpochMilli());
+        cutFromPeers(slow);
+
+        assertRefused(
+                ErrorCode.UNAVAILABLE,
+                () -> world.await(slow.node().context().peers().call(slow.id(), past)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-8, 8})
+    void anAgeCountsBackFromTheClustersTime(int hoursAhead) {
+        start(3, 1, 20, 1);
+        save(keyIn(0));
+        pass(90);
+        SimNode wrong = followerOf(0);
+        wrong.setClockOffset(Duration.ofHours(hoursAhead));
+        save(3, i -> keyIn(0));
+
+        assertThat(pageFrom("1m&until_now=true", wrong).get("changes")).hasSize(3);
+    }
+
+    @Test
+    void aStartInTheFutureStaysThereThoughOneClockHasPassedIt() {
+        start(3, 1, 20, 1);
+        leaderOf(0).setClockOffset(Duration.ofHours(8));
+        String cursor =
+                pageFrom(now().plusSeconds(20), leaderOf(0)).get("cursor").asText();
+        save(keyIn(0));
+        pass(21);
+        save(3, i -> keyIn(0));
+
+        assertThat(pageFrom(cursor + "&until_now=true", leaderOf(0)).get("changes"))
+                .hasSize(3);
+    }
+
+    @Test
+    void noChangeComesAtATimeThatAPageHasCalledComplete() {
+        SimNode slow = startWithASlowLeader(); // Its stamps all have one millisecond.
+        save(keyIn(0));
+        JsonNode first = pageFrom("earliest&until_now=true", slow);
+        save(keyIn(0));
+
+        JsonNode next = pageFrom(first.get("cursor").asText() + "&until_now=true", slow);
+
+        assertThat(Instant.parse(next.get("changes").get(0).get("time").asText()))
+                .isEqualTo(Instant.parse(first.get("complete_through").asText()).plusMillis(1));
+    }
+
+    private SimNode startWithASlowLeader() {
+        start(3, 1, 20, 1);
+        save(keyIn(0));
+        leaderOf(0).setClockOffset(Duration.ofMinutes(-5));
+        pass(15);
+        return leaderOf(0);
+    }
+
+    private JsonNode pageFrom(Object start, SimNode node) {
+        CompletableFuture<JsonNode> page = new CompletableFuture<>();
+        new SimHttp(cluster, "reader")
+                .only(node)
+                .call("GET /v1/feeds/changes/changes?wait=1s&from=" + start, "", page::complete);
+        return world.await(page);
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(cluster.newHost("watch").loop().wallMicros() / 1000);
     }
 }

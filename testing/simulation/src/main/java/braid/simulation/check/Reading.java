@@ -45,6 +45,7 @@ public final class Reading {
     private @Nullable Position reached;
     private int trimmableAtStart = -1;
     private long mayMissSentBefore;
+    private boolean startsAtTheEnd;
     private boolean endedAtNow;
     private boolean toldUnsafe;
     private boolean abandoned;
@@ -82,6 +83,13 @@ public final class Reading {
     /** The reader asked for the latest, and has just been told that it is in place. */
     public void startsAtLatest() {
         mayMissSentBefore = history.now();
+    }
+
+    /** The reader asked for a time that had passed. If its position is before that time, it must be the end. */
+    public void startsInThePast(Position position, boolean isBeforeItsTime) {
+        startsAfter(position);
+        startsAtLatest();
+        startsAtTheEnd = isBeforeItsTime;
     }
 
     public void onChange(Write write) {
@@ -165,6 +173,11 @@ public final class Reading {
         }
         verifyThrough(feed, expected, reached);
         for (Write write : expected) {
+            require(
+                    !startsAtTheEnd || loss != null || write.acknowledgedAt > openedAt || isBeforeStart(write),
+                    "A start by time is before its time and before the end",
+                    this,
+                    write);
             require(
                     !endedAtNow
                             || (reached != null && !reached.isBefore(write.position()))
