@@ -66,4 +66,4 @@ then needs an announcement, which renames only the survivor.
 | **Greetings list the histories that a recorded restore has ended** | Chosen. A node stops if a founder that it has dialled itself lists its name. The other side runs on only if it has a founder to say that. |
 
 A drill that dials the live nodes still stops nothing. The price is that a drill's folder, started at a live founder's address, stops the live nodes until it is taken away.
-The rule goes by the saved copy of the catalog, so a node that is killed between the record and that save falls back on the count.
+[Drawn ids](drawn-histories.md) have since closed several gaps that names left.

@@ -142,6 +142,11 @@ public interface Catalog {
         return epoch();
     }
 
+    /** Returns false from when this copy hears of a restore's record until that is on this node's disk. */
+    default boolean isHistorySaved() {
+        return true;
+    }
+
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
 

@@ -15,7 +15,9 @@ import braid.catalog.Schema.Retired;
 import braid.config.NodeConfig;
 import braid.host.Disk;
 import braid.host.Host;
+import braid.host.NumbersFile;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
@@ -53,6 +55,9 @@ public final class CatalogCopy implements Catalog {
     /** So many names fit a greeting. */
     private static final int ENDED_HISTORIES = 16;
 
+    private static final NumbersFile MARK = new NumbersFile("restore-mark", 1);
+
+    private final Host host;
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
@@ -71,6 +76,8 @@ public final class CatalogCopy implements Catalog {
     private volatile Charter charter = Charter.NONE;
     private volatile Branch branch;
     private String historyName;
+    private long savedHistoryId;
+    private long folderMark;
 
     /** Addresses that nodes gave in person, for while the catalog cannot record them. */
     private final Map<Integer, String> heard = new HashMap<>();
@@ -84,7 +91,10 @@ public final class CatalogCopy implements Catalog {
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
+        this.host = host;
         self = config.id();
+        long[] mark = MARK.read(host.disk());
+        folderMark = mark == null ? 0 : mark[0];
         seeds = config.founders();
         file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
         List<Fact> saved = file.load();
@@ -92,6 +102,7 @@ public final class CatalogCopy implements Catalog {
         historyName = saved.isEmpty() && file.savedCluster() == 0 ? HistoryName.NONE : file.savedName();
         apply(saved);
         followName(branch);
+        savedHistoryId = historyId();
         if (cluster() != 0 && (cluster() != file.savedCluster() || !historyName.equals(file.savedName()))) {
             var unused = file.save();
         }
@@ -115,6 +126,45 @@ public final class CatalogCopy implements Catalog {
     /** Returns the name of the history that this node's folder is of, which a named restore gives before the catalog has it. */
     public String historyName() {
         return historyName;
+    }
+
+    /** See {@link HistoryId}. */
+    public long historyId() {
+        if (cluster() == 0) {
+            return HistoryId.UNKNOWN;
+        }
+        return hasNamedRestore() ? HistoryId.UNRECORDED : Math.max(branch.id(), HistoryId.UNDRAWN);
+    }
+
+    /** Returns whether this folder would still be of the history with an id after a crash. */
+    public boolean hasSavedHistory(long id) {
+        return HistoryId.match(id, savedHistoryId);
+    }
+
+    @Override
+    public boolean isHistorySaved() {
+        return hasSavedHistory(historyId());
+    }
+
+    public Schema.Folder folder() {
+        return new Schema.Folder(self, folderMark);
+    }
+
+    /** Completes once the {@link #folder} durably has a new mark. */
+    public CompletableFuture<Void> markFolder(long mark) {
+        return host.worker("catalog")
+                .submit(() -> MARK.write(host.disk(), true, mark))
+                .whenComplete((hadRoom, failure) -> {
+                    if (failure != null) {
+                        host.loop().fail(failure);
+                    }
+                })
+                .thenAccept(hadRoom -> {
+                    if (!hadRoom) {
+                        throw new BraidException(ErrorCode.DISK_FULL, "The disk of node " + self + " is full.");
+                    }
+                    folderMark = mark;
+                });
     }
 
     /** Gives an empty folder the name of the first node that it meets. It is saved with the first copy. */
@@ -390,9 +440,23 @@ public final class CatalogCopy implements Catalog {
             if (purged != Stamps.NONE) {
                 tombstonesThrough(purged).forEach(this::forget);
             }
-            var unused = file.save();
-            List.copyOf(listeners).forEach(Runnable::run);
+            var unused = isHistorySaved() ? file.save() : saveHistory(historyId());
+            tellListeners();
         }
+    }
+
+    private CompletableFuture<Void> saveHistory(long id) {
+        return file.saveAtOnce().thenRun(() -> {
+            savedHistoryId = id;
+            if (!isHistorySaved()) {
+                var unused = saveHistory(historyId());
+            }
+            tellListeners();
+        });
+    }
+
+    private void tellListeners() {
+        List.copyOf(listeners).forEach(Runnable::run);
     }
 
     /** Completes once a restart can no longer take this copy back to before the call. */
@@ -427,7 +491,11 @@ public final class CatalogCopy implements Catalog {
     /** A running cluster's new name comes with the catalog, and goes again if a recovery of the catalog loses it. */
     private void followName(Branch before) {
         boolean isUndone = historyName.equals(before.name()) && branch.name().equals(before.formerName());
-        if (cluster() != 0 && (historyName.equals(HistoryName.NONE) || branch.renames(self, historyName) || isUndone)) {
+        // Up to 0.6.0 no folder had a mark, and a crash could come between the saving of the copy and of the name.
+        boolean isRenamed = branch.id() == 0
+                ? branch.renamed().contains(self) && branch.formerName().equals(historyName)
+                : branch.renames(folder(), historyName);
+        if (cluster() != 0 && (historyName.equals(HistoryName.NONE) || isRenamed || isUndone)) {
             historyName = branch.name();
         }
     }

@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.host.Disk;
 import braid.host.Host;
+import braid.host.Loop;
 import braid.host.NumbersFile;
 import braid.host.UnreadablePages;
 import braid.link.Futures;
@@ -46,7 +47,9 @@ final class CopyFile {
     private @Nullable CompletableFuture<Void> wanted;
     private volatile long savedCluster;
     private volatile String savedName;
+    private Loop.@Nullable Timer pause;
     private boolean busy;
+    private boolean isUrgent;
 
     CopyFile(Host host, int node, Supplier<List<Fact>> facts, Supplier<String> historyName) {
         this.host = host;
@@ -132,7 +135,20 @@ final class CopyFile {
         return saved;
     }
 
+    /** Does the same without the pause after the last save. */
+    CompletableFuture<Void> saveAtOnce() {
+        CompletableFuture<Void> saved = save();
+        isUrgent = wanted != null;
+        if (pause != null) {
+            pause.cancel();
+            saveWanted();
+        }
+        return saved;
+    }
+
     private void saveWanted() {
+        pause = null;
+        isUrgent = false;
         CompletableFuture<Void> saved = wanted;
         wanted = null;
         busy = saved != null;
@@ -145,7 +161,7 @@ final class CopyFile {
                 host.loop(),
                 host.worker("catalog").submit(() -> write(content, name)),
                 written -> {
-                    host.loop().schedule(PAUSE_MICROS, this::saveWanted);
+                    pause = host.loop().schedule(isUrgent ? 0 : PAUSE_MICROS, this::saveWanted);
                     if (written) {
                         saved.complete(null);
                     } else {

@@ -51,6 +51,11 @@ public final class HistoryName {
         }
     }
 
+    /** Words another history for a message that has named this one. */
+    public static String contrast(String other, String own) {
+        return other.equals(own) ? "another restore of that name" : "'" + other + "'";
+    }
+
     /** Returns false if there was no room. */
     public static boolean write(Disk disk, String name) throws IOException {
         long[] words = new long[FILE.count()];

@@ -88,9 +88,11 @@ public final class Schema {
      * @param names those of the cluster's histories, from the first to the present one
      * @param renamed if the last name was given to a running cluster, the nodes whose folders may take it in place of the one
      *     before
+     * @param id the present history's {@link HistoryId}, or 0 if none was drawn
+     * @param folders those on which nodes ran when the present history was recorded
      */
-    public record Branch(long number, List<String> names, List<Integer> renamed) {
-        public static final Branch FIRST = new Branch(0, List.of(HistoryName.FIRST), List.of());
+    public record Branch(long number, List<String> names, List<Integer> renamed, long id, List<Folder> folders) {
+        public static final Branch FIRST = new Branch(0, List.of(HistoryName.FIRST), List.of(), 0, List.of());
 
         /** Up to 0.5.0 a restore had no name, and its number was its time. */
         public Branch {
@@ -106,20 +108,32 @@ public final class Schema {
             return renamed.isEmpty() ? HistoryName.NONE : names.get(names.size() - 2);
         }
 
-        /** Returns whether a node's folder is of the present history, though it has an earlier one's name. */
-        public boolean renames(int node, String nameOfFolder) {
-            return renamed.contains(node) && formerName().equals(nameOfFolder);
+        /** Returns whether a folder is of the present history, though it has an earlier one's name. */
+        public boolean renames(Folder folder, String nameOfFolder) {
+            return folders.contains(folder) && formerName().equals(nameOfFolder);
+        }
+
+        /** Returns whether a folder's node began the present history on another one. */
+        public boolean beganWithout(Folder folder) {
+            return folders.stream().anyMatch(own -> own.node == folder.node && own.mark != folder.mark);
         }
 
         public Branch next() {
-            return new Branch(number + 1, names, renamed);
+            return new Branch(number + 1, names, renamed, id, folders);
         }
 
-        public Branch named(String name, List<Integer> running) {
+        public Branch named(String name, long drawn, List<Folder> running, boolean isRenaming) {
             return new Branch(
-                    number, Stream.concat(names.stream(), Stream.of(name)).toList(), running);
+                    number,
+                    Stream.concat(names.stream(), Stream.of(name)).toList(),
+                    isRenaming ? running.stream().map(Folder::node).toList() : List.of(),
+                    drawn,
+                    running);
         }
     }
+
+    /** A node's data folder, with the random number that it was last asked to save, or 0. */
+    public record Folder(int node, long mark) {}
 
     /** No consumer is still to return whose group was lost in this recovery or an earlier one. */
     public record GroupsAccepted(Catalog.Recovery through) {}

@@ -437,7 +437,7 @@ public final class Shard implements StateMachine {
         LogMarks.Restore restore = marks.restore();
         Catalog catalog = context.catalog();
         return id() != Catalog.SHARD
-                && ((restore != null && !catalog.hasRecorded(id(), restore.id()))
+                && ((restore != null && !(catalog.hasRecorded(id(), restore.id()) && catalog.isHistorySaved()))
                         || RecoveryNote.in(registers).holdsUp(id(), catalog));
     }
 

@@ -15,6 +15,7 @@ import braid.protocol.ReadProtocol.Described;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -131,8 +132,8 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(() -> nodes.call(request));
     }
 
-    <R extends Message> CompletableFuture<R> callAside(String address, Request<R> request) {
-        return gate.submit(() -> nodes.callAside(address, request));
+    CompletableFuture<Optional<String>> answerAt(String address) {
+        return gate.submit(() -> nodes.answerAt(address));
     }
 
     Loop loop() {

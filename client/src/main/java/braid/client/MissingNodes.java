@@ -7,11 +7,10 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.FindSilentNodes;
-import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.SilentNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Looks from the operator's side at the nodes that the cluster does not reach. To a survivor, nodes that are cut off look
@@ -19,6 +18,9 @@ import java.util.stream.IntStream;
  * newer changes to a reader of lost ones.
  */
 final class MissingNodes {
+    /** {@code refusal} is empty if the node served the request. */
+    private record Answer(SilentNode node, String refusal) {}
+
     private MissingNodes() {}
 
     /** Fails with {@code CONFLICT} if one of them answers this client, whichever shards it has. */
@@ -29,38 +31,29 @@ final class MissingNodes {
                 .thenAccept(MissingNodes::requireNone);
     }
 
-    private static CompletableFuture<List<SilentNode>> runningApart(BraidClient client) {
-        return client.call(new FindSilentNodes()).thenCompose(found -> {
-            List<SilentNode> silent = found.nodes();
-            return Futures.all(silent.stream()
-                            .map(node -> answers(client, node, found.cluster()))
-                            .toList())
-                    .thenApply(answers -> IntStream.range(0, silent.size())
-                            .filter(answers::get)
-                            .mapToObj(silent::get)
-                            .toList());
-        });
+    private static CompletableFuture<List<Answer>> runningApart(BraidClient client) {
+        return client.call(new FindSilentNodes())
+                .thenCompose(found -> Futures.all(found.nodes().stream()
+                        .map(node -> client.answerAt(node.address())
+                                .thenApply(answer -> answer.map(refusal -> new Answer(node, refusal))))
+                        .toList()))
+                .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
     }
 
-    /** A node that does not know the operator's token is running too. */
-    private static CompletableFuture<Boolean> answers(BraidClient client, SilentNode node, long cluster) {
-        return client.callAside(node.address(), new GetStatus())
-                .thenApply(status -> status.cluster() == cluster)
-                .exceptionally(failure -> Futures.cause(failure) instanceof BraidException refusal
-                        && refusal.code() == ErrorCode.UNAUTHENTICATED);
-    }
-
-    private static void requireNone(List<SilentNode> running) {
+    private static void requireNone(List<Answer> running) {
         if (!running.isEmpty()) {
+            Answer first = running.get(0);
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("Nothing was changed: the cluster does not reach %s, but this client does, as at %s. Nodes that are"
                                     + " only cut off would go on serving beside the recovery. Mend the network or stop"
-                                    + " them, and preview again.")
+                                    + " them, and preview again.%s")
                             .formatted(
-                                    Words.nodes(
-                                            running.stream().map(SilentNode::id).toList()),
-                                    running.get(0).address()));
+                                    Words.nodes(running.stream()
+                                            .map(answer -> answer.node.id())
+                                            .toList()),
+                                    first.node.address(),
+                                    first.refusal.isEmpty() ? "" : " Its answer: " + first.refusal));
         }
     }
 }

@@ -11,11 +11,13 @@ import braid.link.Links;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.GetStatus;
 import braid.wire.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -56,6 +58,7 @@ final class Nodes {
     final Dispatcher dispatcher = new Dispatcher();
     private final Network network;
     private final String token;
+    private final List<String> seeds;
     private final Map<String, Contact> contacts = new LinkedHashMap<>();
     private final List<BiConsumer<Link, BraidException>> lossListeners = new ArrayList<>();
     private final List<Runnable> writableListeners = new ArrayList<>();
@@ -64,6 +67,9 @@ final class Nodes {
     private @Nullable String lastUsed;
     private @Nullable BraidException closed;
     private long cluster;
+    /** The latest greeting from a server that the user named. Any other node must be of its history. */
+    private @Nullable Hello guide;
+
     private Consumer<BraidException> retryListener = refusal -> {};
 
     /** When another cluster was first met since this one was last heard. */
@@ -75,6 +81,7 @@ final class Nodes {
         this.network = network;
         this.token = token;
         this.timeoutMicros = timeoutMicros;
+        this.seeds = List.copyOf(seeds);
         learn(seeds);
     }
 
@@ -158,13 +165,32 @@ final class Nodes {
                 : route(List.of()).link().call(request);
     }
 
-    /** Asks the node at an address once, on a link of its own, so that no other request comes to go there. */
-    <R extends Message> CompletableFuture<R> callAside(String address, Request<R> request) {
+    /**
+     * Returns how a node of this cluster and history answers at an address, or nothing if none does. Any refusal is an answer,
+     * unless it shows that another's node is there. The link is not kept, so that no other request comes to go there.
+     */
+    CompletableFuture<Optional<String>> answerAt(String address) {
         if (closed != null) {
             return CompletableFuture.failedFuture(closed);
         }
-        Link link = dial(address);
-        return link.call(request).whenComplete((reply, failure) -> link.close());
+        Link link = links().dial(address);
+        return link.call(new GetStatus()).handle((reply, failure) -> {
+            link.close();
+            Hello other = link.remote();
+            boolean isOurs = other == null
+                    ? link.hasSpoken() && !Futures.isRefusal(failure, ErrorCode.WRONG_CLUSTER)
+                    : other.cluster() == cluster && (guide == null || sharesName(guide, other));
+            return isOurs
+                    ? Optional.of(
+                            failure == null ? "" : "" + Futures.cause(failure).getMessage())
+                    : Optional.empty();
+        });
+    }
+
+    private static boolean sharesName(Hello one, Hello other) {
+        return one.history().equals(other.history())
+                || one.history().equals(other.formerHistory())
+                || other.history().equals(one.formerHistory());
     }
 
     /** Returns a route through these nodes, or with none named, one that starts at a node that is in use anyway. */
@@ -232,23 +258,36 @@ final class Nodes {
         return link;
     }
 
+    /** The user's own servers may be of any history, so that a client outlives a restore. */
     private Link dial(String address) {
+        Hello plain = hello();
+        return links().dial(
+                        address,
+                        LinkProtocol.ANY_NODE,
+                        guide == null || seeds.contains(address) ? plain : Hello.following(guide, cluster, token));
+    }
+
+    private Links links() {
         if (links == null) {
             links = new Links(loop, network, dispatcher, this::hello);
             links.reviseReasons(this::revise);
             tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
         }
-        return links.dial(address);
+        return links;
     }
 
     /** Names the cluster that answered first, so that one made anew at the same address refuses this client. */
     private Hello hello() {
         contacts.values().forEach(contact -> noteCluster(contact.link));
+        seeds.forEach(seed -> noteGuide(contact(seed).link));
         return Hello.of(cluster, LinkProtocol.CLIENT, token);
     }
 
     /** An address that a node has left can pass to another cluster. That is final only if this one is nowhere else. */
     private BraidException revise(Link link, BraidException reason) {
+        if (contacts.values().stream().noneMatch(contact -> contact.link == link)) {
+            return reason;
+        }
         boolean foreign = reason.code() == ErrorCode.WRONG_CLUSTER;
         contacts.values().stream()
                 .filter(contact -> contact.link == link)
@@ -270,8 +309,18 @@ final class Nodes {
         }
     }
 
+    private void noteGuide(@Nullable Link link) {
+        Hello remote = link == null ? null : link.remote();
+        if (link != null && remote != null && remote.historyId() != 0 && (guide == null || !link.isDoubted())) {
+            guide = remote;
+        }
+    }
+
     private void onClosed(Contact contact, Link link, BraidException reason) {
         noteCluster(link);
+        if (seeds.stream().anyMatch(link::isDialledAt)) {
+            noteGuide(link);
+        }
         contact.link = null;
         lose(contact, link, reason);
     }

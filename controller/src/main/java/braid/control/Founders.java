@@ -1,6 +1,7 @@
 package braid.control;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.HistoryName;
 import braid.catalog.Schema.Card;
 import braid.link.Futures;
 import braid.link.Link;
@@ -19,17 +20,25 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Settles which cluster this node is of, with the founders that its file lists.
  *
  * <p>A founder with an empty disk joins the cluster of any node that calls it. A node that has a catalog stops if most
  * founders are of another cluster or history. But a restore that is on record outranks the count: one founder of its history
- * stops the nodes of those that it has ended, and no number of these stops that founder's side.
+ * stops the nodes of those that it has ended, and no number of these stops that founder's side. A restored node
+ * may have that record only in its log, or have yet to hear of it. So the count never stops it, but only keeps it from serving.
  */
 final class Founders {
+    private static final Logger LOG = LoggerFactory.getLogger(Founders.class);
+
     /** A node that misses this one dials it within this time, even if an attempt from before the start must fail first. */
     static final long LISTENING_MICROS = 2_000_000;
+
+    private static final String SALVAGE =
+            " Before you give this folder up, get the changes that only it may have with 'braid node salvage FOLDER --table NAME --all'.";
 
     private static final long RETRY_MICROS = 250_000;
 
@@ -48,6 +57,7 @@ final class Founders {
     private boolean listened;
     private boolean folderInDoubt;
     private boolean mayBeLeftOut;
+    private long outvotedUntil = Long.MIN_VALUE;
     private boolean askingAgain;
     private long cluster;
     private @Nullable String otherHistory;
@@ -99,6 +109,9 @@ final class Founders {
     /** Returns why this node must not serve yet, or null. */
     @Nullable
     String doubt() {
+        if (isOutvoted()) {
+            return unfinishedRestore();
+        }
         if (mayBeLeftOut) {
             return "This node has just started, and is asking the founders whether the cluster has gone on without it.";
         }
@@ -125,7 +138,7 @@ final class Founders {
 
     /** Asks the founders anew which history is the cluster's, since this node may have run on through a restore. */
     void onOtherHistory(Link link, Hello other) {
-        otherHistory = other.history();
+        otherHistory = HistoryName.contrast(other.history(), catalog.historyName());
         IntStream.range(0, count())
                 .filter(founder -> link.isDialledAt(addresses.get(founder)))
                 .forEach(founder -> parted.put(founder, other));
@@ -213,9 +226,27 @@ final class Founders {
                 || addresses.contains(Card.of(context.config()).address());
         if (other != null && other.endedHistories().contains(catalog.historyName())) {
             stop(endedFolder(founder, other.history()));
+        } else if (otherHistory != null && catalog.hasNamedRestore()) {
+            waitIfOutvoted();
         } else if (isMost(foreign.size() - (hasFounder ? ended.size() : 0))) {
             stop(ended.isEmpty() ? foreignFolder() : endedFounders(ended));
         }
+    }
+
+    private void waitIfOutvoted() {
+        boolean already = isOutvoted();
+        if (already || isMost(foreign.size())) {
+            outvotedUntil = context.loop().nowMicros() + LISTENING_MICROS;
+            if (!already) {
+                LOG.warn(unfinishedRestore());
+                links.review();
+            }
+        }
+    }
+
+    /** That ends once no founder of the other history has been heard for a while. */
+    private boolean isOutvoted() {
+        return catalog.hasNamedRestore() && context.loop().nowMicros() < outvotedUntil;
     }
 
     private boolean isOfEndedHistory(int founder) {
@@ -229,9 +260,10 @@ final class Founders {
 
     private String endedFolder(int founder, String successor) {
         return ("This data folder is of history '%s', which a restore has ended: the founder %s is of '%s'. The folder is kept."
-                        + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
-                        + " give its folders a new name with 'braid node restore'.")
-                .formatted(catalog.historyName(), addresses.get(founder), successor);
+                                + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
+                                + " give its folders a new name with 'braid node restore'.")
+                        .formatted(catalog.historyName(), addresses.get(founder), successor)
+                + SALVAGE;
     }
 
     private String endedFounders(List<String> ended) {
@@ -240,24 +272,24 @@ final class Founders {
                 .formatted(ended, catalog.historyName());
     }
 
+    private String unfinishedRestore() {
+        return ("This data folder was restored as history '%s', and most of the founders %s are of %s. Keep this folder:"
+                                + " it may have the only copy of writes since the restore. To finish the restore, stop the nodes of the"
+                                + " other history. Nodes that are still to be restored need the same name from 'braid node restore'.")
+                        .formatted(catalog.historyName(), addresses, otherHistory)
+                + SALVAGE;
+    }
+
     private String foreignFolder() {
         if (otherHistory == null) {
             return "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
                     .formatted(catalog.clusterOfFolder(), addresses);
         }
-        if (catalog.hasNamedRestore()) {
-            // The restore may have served writes, and been killed before this node's copy of the catalog recorded it.
-            return ("This data folder was restored as history '%s', and most of the founders %s are of '%s'. Keep this folder:"
-                            + " it may have the only copy of writes since the restore. To finish the restore, stop the nodes of the"
-                            + " other history, and start this one again. Nodes that are still to be restored need the same name"
-                            + " from 'braid node restore'. Before you give this folder up instead, get its changes with"
-                            + " 'braid node salvage FOLDER --table NAME --all'.")
-                    .formatted(catalog.historyName(), addresses, otherHistory);
-        }
-        return ("This data folder is of history '%s', and the founders %s are of '%s': only one side was restored under its"
-                        + " name. The folder is kept. To join the founders, start on an empty one. To finish a restore, put"
-                        + " the backup in place on every node, and give all the same name with 'braid node restore'.")
-                .formatted(catalog.historyName(), addresses, otherHistory);
+        return ("This data folder is of history '%s', and the founders %s are of %s: only one side was restored for it."
+                                + " The folder is kept. To join the founders, start on an empty one. To finish a restore, put"
+                                + " the backup in place on every node, and give all the same name with 'braid node restore'.")
+                        .formatted(catalog.historyName(), addresses, otherHistory)
+                + SALVAGE;
     }
 
     boolean isFounder() {

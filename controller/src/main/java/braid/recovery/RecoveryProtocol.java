@@ -18,7 +18,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 to 347 and 350 to 359. */
+/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 to 347, 350 to 359, 410 and 411. */
 public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Brings a node what the catalog has gained after an edition. */
     @Tag(345)
@@ -61,6 +61,13 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** The sender leads a shard that is held until its restore is recorded. */
     @Tag(357)
     record RestoreNoticed() implements ToCatalog<Done> {}
+
+    /** See {@link FolderMarks}. */
+    @Tag(410)
+    record MarkFolder() implements Request<Marked> {}
+
+    @Tag(411)
+    record Marked(long mark) implements Message {}
 
     @Tag(358)
     record ReadLastStart(int shard) implements ToShard<LastStart> {}

@@ -4,11 +4,12 @@ import static braid.protocol.Arguments.require;
 
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
+import braid.catalog.HistoryId;
 import braid.catalog.Schema;
+import braid.catalog.Schema.Folder;
 import braid.catalog.Schema.Forced;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
-import braid.metadata.ControlProtocol;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.Surveyor;
@@ -29,10 +30,12 @@ import braid.shard.RecoveryNote;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +50,14 @@ public final class Restores {
     private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
     private static final long LOOK_MICROS = 100_000;
     private static final long NOTE_MICROS = 3_000_000;
+    /** A node that misses an announcement needs an empty folder, so one that is just restarting gets this long. */
+    private static final long STRAGGLER_MICROS = 5_000_000;
 
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Editor editor;
-    private final Surveyor surveyor;
+    private final FolderMarks marks;
     private boolean warned;
     private @Nullable CompletableFuture<Done> recording;
 
@@ -61,11 +66,12 @@ public final class Restores {
         this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
-        this.surveyor = surveyor;
+        this.marks = new FolderMarks(context, catalog);
     }
 
     public void start() {
         context.dispatcher().serve(ReadLastStart.class, (link, read) -> lastStartOf(shards.ledOrHeld(read.shard())));
+        marks.serve(shards.replicas());
         shards.serve(RestoreNoticed.class, (shard, noticed) -> recordNoticed());
         editor.serve(RecordRestore.class, this::recordAnnounced);
         editor.serve(AcceptNewGroups.class, accept -> editor.decide(draft -> acceptNewGroups(draft, accept)));
@@ -125,39 +131,34 @@ public final class Restores {
             return Futures.refused(ErrorCode.UNAVAILABLE, "No restore was named.");
         }
         if (recording == null || recording.isDone()) {
-            recording = askAll().thenCompose(starts -> editor.edit(draft -> record(draft, starts, List.of(), 0)));
+            recording = askAll().thenCompose(starts -> marks.collect(0)
+                    .thenCompose(running -> editor.edit(draft -> record(draft, starts, running, false, 0))));
         }
         return recording.copy();
     }
 
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
-        CompletableFuture<Restored> recorded = nodesInUse().thenCompose(running -> announce(request, running));
+        CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> announce(request, starts));
         return request.preview()
                 ? recorded
                 : recorded.thenCompose(restored -> awaitNotes().thenApply(noted -> restored));
     }
 
-    /** Any other node may return on a folder that did not go back with the rest. */
-    private CompletableFuture<List<Integer>> nodesInUse() {
-        return surveyor.surveyAll()
-                .thenApply(census -> Stream.concat(
-                                census.reports().stream().map(ControlProtocol.Report::node),
-                                catalog.holdings().stream().flatMap(holding -> holding.replicas().stream()))
-                        .distinct()
-                        .sorted()
-                        .toList());
-    }
-
-    private CompletableFuture<Restored> announce(RecordRestore request, List<Integer> running) {
-        return askAll().thenCompose(starts -> editor.decide(draft -> {
-            if (!request.preview() && !isRecorded(request.ticket())) {
-                record(draft, starts, running, request.ticket());
+    private CompletableFuture<Restored> announce(RecordRestore request, List<LastStart> starts) {
+        boolean isDue = !request.preview()
+                && !isRecorded(request.ticket())
+                && (catalog.hasNamedRestore() || Collections.min(keptBy(starts, true)) != Recovery.SPARED);
+        CompletableFuture<List<Folder>> marked =
+                isDue ? marks.collect(STRAGGLER_MICROS) : CompletableFuture.completedFuture(List.of());
+        return marked.thenCompose(running -> askAll().thenCompose(latest -> editor.decide(draft -> {
+            if (isDue && !isRecorded(request.ticket())) {
+                record(draft, latest, running, true, request.ticket());
             }
             long kept =
                     starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow();
             return new Restored(kept, catalog.dates().millisOf(kept));
-        }));
+        })));
     }
 
     /** Until a shard has its note, nothing but the catalog knows of the restore. */
@@ -183,12 +184,26 @@ public final class Restores {
     }
 
     /**
-     * Spares the shards whose last start has its record, since a second would void the offsets given out after it.
-     *
-     * @param running the cluster's nodes if an operator announces the restore afterwards, and otherwise none
+     * Returns the stamp up to which each shard is sure to be as it was. Spares the shards whose last start has its record,
+     * since a second would void the offsets given out after it.
      */
-    private void record(Draft draft, List<LastStart> starts, List<Integer> running, long ticket) {
-        boolean announced = !running.isEmpty();
+    private List<Long> keptBy(List<LastStart> starts, boolean announced) {
+        List<Long> kept = new ArrayList<>();
+        for (int shard = 0; shard < starts.size(); shard++) {
+            LastStart start = starts.get(shard);
+            LogMarks.Restore restore = unrecordedIn(shard, start);
+            boolean mayHaveGoneBack = announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
+            kept.add(restore != null ? restore.after() : mayHaveGoneBack ? start.shared() : Recovery.SPARED);
+        }
+        return kept;
+    }
+
+    private LogMarks.@Nullable Restore unrecordedIn(int shard, LastStart start) {
+        LogMarks.Restore restore = start.restore();
+        return restore == null || catalog.hasRecorded(shard, restore.id()) ? null : restore;
+    }
+
+    private void record(Draft draft, List<LastStart> starts, List<Folder> running, boolean announced, long ticket) {
         if (!announced && !catalog.hasNamedRestore()) {
             return;
         }
@@ -196,32 +211,27 @@ public final class Restores {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
         }
-        List<Long> kept = new ArrayList<>();
+        List<Long> kept = keptBy(starts, announced);
         List<Long> recordedAt = new ArrayList<>();
         List<Integer> noticedIn = new ArrayList<>();
         for (int shard = 0; shard < starts.size(); shard++) {
-            LastStart start = starts.get(shard);
-            LogMarks.Restore restore = start.restore();
-            long stamp = Recovery.SPARED;
-            int termId = 0;
-            if (restore != null && !catalog.hasRecorded(shard, restore.id())) {
-                stamp = restore.after();
-                termId = restore.id();
-            } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
-                stamp = start.shared();
+            LogMarks.Restore restore = unrecordedIn(shard, starts.get(shard));
+            boolean isSpared = kept.get(shard) == Recovery.SPARED;
+            if (restore == null && !isSpared) {
                 draft.noteLoss();
             }
-            kept.add(stamp);
-            noticedIn.add(termId);
-            recordedAt.add(stamp == Recovery.SPARED ? Stamps.NONE : start.closed());
+            noticedIn.add(restore == null ? 0 : restore.id());
+            recordedAt.add(isSpared ? Stamps.NONE : starts.get(shard).closed());
         }
+        long id = HistoryId.draw(context.loop().random());
         boolean wentBack = kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED);
         Schema.Branch branch = announced ? catalog.branch().next() : catalog.branch();
         if (catalog.hasNamedRestore()) {
-            draft.put(Schema.BRANCH, "", branch.named(catalog.historyName(), List.of()));
+            draft.put(Schema.BRANCH, "", branch.named(catalog.historyName(), id, running, false));
         } else if (wentBack) {
+            requireMostOfEachShard(running);
             String name = "restore-%016x".formatted(context.loop().random().nextLong());
-            draft.put(Schema.BRANCH, "", branch.named(name, running));
+            draft.put(Schema.BRANCH, "", branch.named(name, id, running, true));
         }
         if (wentBack) {
             long shift = Recovery.newShift(catalog, context.loop());
@@ -233,6 +243,22 @@ public final class Restores {
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket),
                     catalog.recoveries().size());
+        }
+    }
+
+    /** The other nodes are shut out, since they may return on folders that did not go back with the rest. */
+    private void requireMostOfEachShard(List<Folder> running) {
+        Set<Integer> nodes = running.stream().map(Folder::node).collect(Collectors.toSet());
+        for (Schema.Holding holding : catalog.holdings()) {
+            List<Integer> silent = holding.replicas().stream()
+                    .filter(node -> !nodes.contains(node))
+                    .toList();
+            if (2 * silent.size() >= holding.replicas().size()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Nodes %s do not answer, or have full disks. The record of a restore needs most of each shard's nodes."
+                                .formatted(silent));
+            }
         }
     }
 

@@ -153,8 +153,7 @@ class LostFactsTest {
         cluster.kill(ALL);
         IntStream.of(ALL).forEach(node -> cluster.host(node).disk().restore(backup.get(node)));
         start(ALL);
-        missFromNow();
-        cluster.await(admin.recordRestore());
+        missTheRecordOfARestore();
         write("second");
         long end = endOffsetOf(orders);
 
@@ -173,8 +172,7 @@ class LostFactsTest {
     void aRunningShardServesNobodyUntilTheCatalogHasItsRecordBack() {
         cluster.kill(ALL);
         start(ALL);
-        missFromNow();
-        cluster.await(admin.recordRestore());
+        missTheRecordOfARestore();
         cluster.world.network().intercept((from, to, envelope, forward) -> {
             if (!(envelope.message() instanceof RecoveryProtocol.FoundRecoveries)) {
                 forward.accept(envelope, 0);
@@ -248,6 +246,26 @@ class LostFactsTest {
         cluster.runFor(1_000);
         cluster.kill(0);
         cluster.runFor(11_000);
+    }
+
+    /** Node 0 dies just before the record is made. Had it been silent throughout, its folder would be shut out. */
+    private void missTheRecordOfARestore() {
+        cluster.runFor(1_000);
+        cluster.kill(0);
+        cluster.runFor(1_000);
+        cluster.start(0); // Another node leads now.
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            forward.accept(envelope, 0);
+            if (from.equals("db0") && envelope.message() instanceof RecoveryProtocol.Marked) {
+                cluster.host(0).pause();
+            }
+        });
+        try (BraidClient operator = cluster.connect(1)) {
+            cluster.await(operator.admin().recordRestore());
+        }
+        cluster.world.network().intercept(null);
+        assertThat(cluster.copy(0).recoveries()).isEmpty();
+        missFromNow();
     }
 
     private void recoverFromOldCopy() {

@@ -11,6 +11,7 @@ import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.model.Feed;
 import braid.testing.SimDisk;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -181,8 +182,9 @@ class NewerFolderTest {
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
     }
 
-    @Test
-    void aFounderThatIsOutvotedBeforeItHasSavedItsRestoreIsToldHowToFinishIt() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void alsoIfTheRestoredOneWasKilledBeforeItsCopyOfTheCatalogHadTheRecord(int writes) {
         changeCatalog();
         cluster.kill(0, 1, 2, 3);
         cluster.host(0).disk().copyIn(backup.get(0));
@@ -190,18 +192,44 @@ class NewerFolderTest {
         start(0);
         var operator = cluster.connect(0);
         var unused = ForcedRecovery.ofAll(operator.admin());
-        cluster.world.runUntil(() -> !cluster.copy(0).hasNamedRestore());
+        Bytes withoutRecord = Bytes.EMPTY;
+        while (cluster.copy(0).hasNamedRestore()) {
+            withoutRecord = cluster.readFile(0, "catalog");
+            cluster.runFor(1);
+        }
+        List<String> keys = List.of("since").subList(0, writes);
+        keys.forEach(key -> cluster.await(operator.writer().put("orders", key, "v")));
         cluster.kill(0);
         operator.close();
+        cluster.host(0).restart();
+        cluster.writeFile(0, "catalog", withoutRecord);
+
         start(1, 2);
+        cluster.start(0);
+        cluster.host(0).disk().setStalled(true);
+        cluster.runFor(500);
+        cluster.host(0).disk().setStalled(false);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void anOutvotedFounderWhoseRestoreHasNoRecordTurnsClientsAwayUntilTheOthersHaveStopped() {
+        changeCatalog();
+        cluster.kill(0, 3);
+        cluster.host(0).disk().copyIn(backup.get(0));
+        cluster.nameRestore("second", 0);
         start(0);
 
-        assertThat(cluster.refusals.remove("db0"))
-                .hasMessageContaining("Keep this folder")
-                .hasMessageContaining("braid node salvage");
+        assertThat(cluster.refusal(ForcedRecovery.ofAll(cluster.connect(0).admin())))
+                .hasMessageContainingAll("Keep this folder", "braid node salvage");
+        assertThat(cluster.refusals).isEmpty();
+        assertThat(cluster.copy(0).hasNamedRestore()).isTrue();
 
         cluster.kill(1, 2);
-        start(0);
+        cluster.runFor(10_000);
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         List<String> keys = cluster.write("orders", "since", 10);
         start(1, 2);

@@ -53,26 +53,27 @@ public final class Link {
     private @Nullable BraidException closed;
     private boolean doomed;
     private boolean turnedAway;
-    private long toldCluster;
-    private String toldHistory = "";
+    private boolean hasSpoken;
+    private Hello told;
     private long lastCall;
     private long sent;
     private int requestsOpen;
     private boolean heard;
     private long bytesRead;
 
-    Link(Links links, String name, boolean dialled, int expected, Function<Link, Liveness> liveness) {
+    Link(Links links, String name, boolean dialled, int expected, Hello greeting, Function<Link, Liveness> liveness) {
         this.links = links;
         this.name = name;
         this.dialled = dialled;
         this.expected = expected;
+        this.told = greeting;
         this.liveness = liveness.apply(this);
         this.receiver = links.dispatcher.receiverFor(this);
     }
 
     void start(Connection started) {
         connection = started;
-        sendHello();
+        sendHello(told);
     }
 
     /** Returns whether this side has dialled the other. */
@@ -102,6 +103,11 @@ public final class Link {
     /** Returns whether the connection was refused or broke before a greeting. A process that only stalls stays silent instead. */
     public boolean wasTurnedAway() {
         return turnedAway;
+    }
+
+    /** Returns whether anything has come from the other side, if only a refusal or a greeting that this side refused. */
+    public boolean hasSpoken() {
+        return hasSpoken;
     }
 
     /** Returns whether the other side's answer is overdue. */
@@ -242,17 +248,14 @@ public final class Link {
                 () -> new BraidException(ErrorCode.TIMED_OUT, "No reply from " + name + " in time."));
     }
 
-    /** Judges the other side's greeting anew, and tells a node if this side has since learnt its cluster. */
+    /** Judges the other side's greeting anew, and greets again if this node has since learnt its cluster or history. */
     void review() {
         try {
             if (closed == null && remote != null && !doomed) {
                 links.onGreeted(this, greeted(remote));
                 Hello own = links.hello();
-                boolean betweenNodes = node() != LinkProtocol.CLIENT && own.node() != LinkProtocol.CLIENT;
-                if (closed == null
-                        && betweenNodes
-                        && (toldCluster != own.cluster() || !toldHistory.equals(own.history()))) {
-                    sendHello();
+                if (closed == null && own.node() != LinkProtocol.CLIENT && !own.hasHistoryOf(told)) {
+                    sendHello(own);
                 }
             }
         } catch (BraidException refusal) {
@@ -281,10 +284,8 @@ public final class Link {
         }
     }
 
-    private void sendHello() {
-        Hello own = links.hello();
-        toldCluster = own.cluster();
-        toldHistory = own.history();
+    private void sendHello(Hello own) {
+        told = own;
         requireNonNull(connection).send(new Envelope(0, own.addressedTo(expected)));
     }
 
@@ -311,6 +312,7 @@ public final class Link {
             close(failure.toException());
         } else if (remote == null) {
             remote = greeted(message);
+            links.admission.accept(remote);
             links.dispatcher.greet(this, remote);
             review();
         } else if (message instanceof Hello again && again.node() == node() && node() != LinkProtocol.CLIENT) {
@@ -318,7 +320,7 @@ public final class Link {
             review();
         } else if (call > 0) {
             onRequest(call, message);
-        } else if (!(message instanceof Signal)) {
+        } else if (!(message instanceof Signal) && !links.isUnwanted.test(this, message)) {
             receiver.accept(message);
         }
     }
@@ -331,17 +333,17 @@ public final class Link {
         if (other.node() < LinkProtocol.CLIENT) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no node " + other.node() + ".");
         }
-        if (other.version() < own.oldestVersion() || own.version() < other.oldestVersion()) {
-            throw new BraidException(
-                    ErrorCode.UNSUPPORTED_VERSION,
-                    "One side speaks protocol versions %d to %d, the other %d to %d. Upgrade the older."
-                            .formatted(own.oldestVersion(), own.version(), other.oldestVersion(), other.version()));
-        }
         if (own.cluster() != 0 && other.cluster() != 0 && own.cluster() != other.cluster()) {
             throw new BraidException(
                     ErrorCode.WRONG_CLUSTER,
                     "The two sides belong to different clusters, %x and %x. Was the cluster made anew?"
                             .formatted(own.cluster(), other.cluster()));
+        }
+        if (other.version() < own.oldestVersion() || own.version() < other.oldestVersion()) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "One side speaks protocol versions %d to %d, the other %d to %d. Upgrade the older."
+                            .formatted(own.oldestVersion(), own.version(), other.oldestVersion(), other.version()));
         }
         if (expected != LinkProtocol.ANY_NODE && other.node() != expected) {
             throw unavailable("node %d is there, not node %d".formatted(other.node(), expected));
@@ -384,6 +386,7 @@ public final class Link {
         @Override
         public void onMessage(Envelope envelope) {
             heard = true;
+            hasSpoken = true;
             try {
                 if (closed == null && !doomed) {
                     liveness.onMessage(envelope.message());

@@ -17,7 +17,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     public static final int ANY_NODE = -1;
 
     /**
-     * The first message in each direction. The lower {@code version} of the two is spoken. A node greets other nodes again
+     * The first message in each direction. The lower {@code version} of the two is spoken. A node greets again
      * when it learns its cluster or its history.
      *
      * @param cluster the cluster's random id, or 0 if the sender does not know it yet
@@ -26,9 +26,11 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param to the node that was dialled, or {@link #ANY_NODE}
      * @param forks checksums of the recoveries that made the sender's catalog, if its epoch does not identify it
      * @param standing with those, which of two nodes stays if their catalogs cannot be reconciled: the higher
-     * @param history the name of the history that the sender's data is of; empty from a client or an empty node
+     * @param history the name of the history that the sender's data is of, or that a client expects; or empty
      * @param formerHistory the name that some nodes of that history may still have, or empty
      * @param endedHistories the names of the last histories that recorded restores have ended on the way to the sender's
+     * @param historyId tells histories of one name apart
+     * @param folderMark tells the sender's data folder from its others
      */
     @Tag(1)
     public record Hello(
@@ -43,10 +45,12 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             int standing,
             String history,
             String formerHistory,
-            List<String> endedHistories)
+            List<String> endedHistories,
+            long historyId,
+            long folderMark)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of());
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of(), 0, 0);
         }
 
         public static Hello ofNode(
@@ -70,14 +74,43 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     standing,
                     history,
                     formerHistory,
-                    endedHistories);
+                    endedHistories,
+                    0,
+                    0);
+        }
+
+        /** Returns the greeting of a client that wants only a node of the same history as another. */
+        public static Hello following(Hello guide, long cluster, String token) {
+            return new Hello(
+                    VERSION,
+                    OLDEST_VERSION,
+                    cluster,
+                    CLIENT,
+                    token,
+                    0,
+                    ANY_NODE,
+                    List.of(),
+                    0,
+                    guide.history,
+                    "",
+                    List.of(),
+                    guide.historyId,
+                    0);
         }
 
         public static Hello of(long cluster, int node, String token) {
             return new Hello(VERSION, OLDEST_VERSION, cluster, node, token);
         }
 
+        public Hello withFolder(long id, long mark) {
+            return with(to, id, mark);
+        }
+
         Hello addressedTo(int receiver) {
+            return with(receiver, historyId, folderMark);
+        }
+
+        private Hello with(int receiver, long id, long mark) {
             return new Hello(
                     version,
                     oldestVersion,
@@ -90,7 +123,14 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     standing,
                     history,
                     formerHistory,
-                    endedHistories);
+                    endedHistories,
+                    id,
+                    mark);
+        }
+
+        /** Returns whether both name the same cluster and history. */
+        boolean hasHistoryOf(Hello other) {
+            return cluster == other.cluster && history.equals(other.history) && historyId == other.historyId;
         }
 
         /** Leaves out the token. */

@@ -6,6 +6,7 @@ import braid.host.Network;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -13,8 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** All the links of one node or client, and the one timer that watches over them while there are any. */
 public final class Links {
@@ -24,9 +28,11 @@ public final class Links {
     final Loop loop;
     final Dispatcher dispatcher;
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
+    Consumer<Hello> admission = hello -> {};
+    BiPredicate<Link, Message> isUnwanted = (link, message) -> false;
     final AnswerTimeout patience = new AnswerTimeout();
     private final Network network;
-    private final Supplier<Hello> self;
+    private Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
     private final List<BiConsumer<Link, Hello>> greetingChecks = new ArrayList<>();
     private Loop.Timer sweeper = () -> {};
@@ -47,6 +53,12 @@ public final class Links {
         reviser = revise;
     }
 
+    /** Adds to what this side greets with. */
+    public void amendGreetings(UnaryOperator<Hello> amend) {
+        Supplier<Hello> plain = self;
+        self = () -> amend.apply(plain.get());
+    }
+
     /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */
     public Link dial(String address) {
         return dial(address, LinkProtocol.ANY_NODE);
@@ -54,15 +66,20 @@ public final class Links {
 
     /** Dials one node. An address can pass to another, which then takes in nothing that is sent on the link. */
     public Link dial(String address, int node) {
+        return dial(address, node, hello());
+    }
+
+    /** Does the same with another greeting than the usual one. */
+    public Link dial(String address, int node, Hello greeting) {
         return start(
-                new Link(this, address, true, node, link -> new Prober(link, this)),
+                new Link(this, address, true, node, greeting, link -> new Prober(link, this)),
                 listener -> network.connect(address, listener));
     }
 
     /** Returns a link to this same process, on which messages pass without being encoded. */
     public Link dialSelf() {
         return start(
-                new Link(this, "this node", true, LinkProtocol.ANY_NODE, link -> Liveness.NONE),
+                new Link(this, "this node", true, LinkProtocol.ANY_NODE, hello(), link -> Liveness.NONE),
                 listener -> Pipe.connect(loop, listener, end -> accept(end, link -> Liveness.NONE)));
     }
 
@@ -73,6 +90,16 @@ public final class Links {
     /** Adds a check of the other side's greeting, before its messages and at each {@link #review}. It refuses by throwing. */
     public void checkGreetings(BiConsumer<Link, Hello> check) {
         greetingChecks.add(check);
+    }
+
+    /** Sets a check of each link's first greeting, which comes before all others and is not repeated. It refuses by throwing. */
+    public void admitBy(Consumer<Hello> check) {
+        admission = check;
+    }
+
+    /** Sets a test for messages that are dropped as if lost. It sees no requests. */
+    public void dropIf(BiPredicate<Link, Message> test) {
+        isUnwanted = test;
     }
 
     /** Judges every link's greeting anew, since this side knows more than it did. */
@@ -108,7 +135,8 @@ public final class Links {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
 
-    Hello hello() {
+    /** Returns what this side would greet with now. */
+    public Hello hello() {
         return self.get();
     }
 
@@ -144,7 +172,9 @@ public final class Links {
     }
 
     private Connection.Listener accept(Connection connection, Function<Link, Liveness> liveness) {
-        return start(new Link(this, "a caller", false, LinkProtocol.ANY_NODE, liveness), listener -> connection)
+        return start(
+                        new Link(this, "a caller", false, LinkProtocol.ANY_NODE, hello(), liveness),
+                        listener -> connection)
                 .listener;
     }
 

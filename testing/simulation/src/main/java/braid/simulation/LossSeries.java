@@ -46,6 +46,7 @@ final class LossSeries {
     private final SimCluster cluster;
     private final BraidClient veteran;
     private final Veterans veterans;
+    private final Restorer restorer;
 
     /** Each change is known by its key, which starts with its table's name. */
     private final Set<String> saved = new TreeSet<>();
@@ -60,6 +61,7 @@ final class LossSeries {
         log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
         Tuning tuning = Simulation.tuning(3_000, 3, 500, 20_000, 0, 0);
         cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
+        restorer = new Restorer(cluster, log);
         veteran = cluster.client(cluster.newHost("veteran"));
         cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
         log.accept("a series of losses, in " + cluster.plan);
@@ -132,11 +134,15 @@ final class LossSeries {
     private void restore() {
         Backup backup = cluster.pick(backups);
         log.accept("restoring backup " + backups.indexOf(backup));
-        boolean named = new Restorer(cluster, log).restore(backup.disks);
+        boolean named = restorer.restore(backup.disks);
         if (!named || random.nextBoolean()) {
             world.await(newClient().admin().recordRestore());
         }
         awaitHealth();
+        if (random.nextBoolean()) {
+            restorer.bringBackANewerFolder();
+            awaitHealth();
+        }
         check(tables().equals(backup.tables), "A restored catalog is not the backup's", backup.tables);
         saved.clear();
         saved.addAll(backup.saved);

@@ -19,6 +19,12 @@ final class Restorer {
     private final World world;
     private final RandomGenerator random;
     private final Consumer<String> log;
+    /** The folders that the last restore gave up. */
+    private List<SimDisk.Image> newer = List.of();
+    /** The backup of the last restore, if that was named. */
+    private List<SimDisk.Image> lastNamed = List.of();
+
+    private String lastName = "";
 
     Restorer(SimCluster cluster, Consumer<String> log) {
         this.cluster = cluster;
@@ -29,8 +35,11 @@ final class Restorer {
 
     /** Returns a backup as {@code braid node restore} leaves it, with a new name. No fault touches that command. */
     static List<SimDisk.Image> named(World world, List<SimDisk.Image> backup) {
+        return named(world, backup, "at-" + world.nowMicros());
+    }
+
+    private static List<SimDisk.Image> named(World world, List<SimDisk.Image> backup, String history) {
         SimDisk disk = world.host("restorer").disk();
-        String history = "at-" + world.nowMicros();
         return backup.stream()
                 .map(folder -> {
                     disk.restore(folder);
@@ -50,8 +59,11 @@ final class Restorer {
     boolean restore(List<SimDisk.Image> backup) {
         boolean named = random.nextInt(4) > 0;
         boolean blocks = random.nextBoolean();
-        log.accept("as %s, %s".formatted(blocks ? "blocks" : "files", named ? "named" : "unnamed"));
-        List<SimDisk.Image> folders = named ? named(world, backup) : backup;
+        boolean reusesName = named && backup.equals(lastNamed) && random.nextBoolean();
+        lastName = reusesName ? lastName : "at-" + world.nowMicros();
+        lastNamed = named ? backup : List.of();
+        log.accept("as %s, %s".formatted(blocks ? "blocks" : "files", named ? "named " + lastName : "unnamed"));
+        List<SimDisk.Image> folders = named ? named(world, backup, lastName) : backup;
         Consumer<SimNode> putBack = node -> {
             node.host.crash();
             if (blocks) {
@@ -61,9 +73,10 @@ final class Restorer {
             }
         };
         cluster.nodes.forEach(node -> node.host.crash());
+        newer = cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         if (random.nextInt(4) == 0) {
             startOnEmptyFolders();
-        } else if (named) {
+        } else if (named && !reusesName) {
             restoreInTwoGoes(putBack);
             return true;
         }
@@ -82,8 +95,6 @@ final class Restorer {
 
     /** Either side may have most founders, so any node may stop. */
     private void restoreInTwoGoes(Consumer<SimNode> putBack) {
-        List<SimDisk.Image> newer =
-                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         List<SimNode> late =
                 cluster.nodes.stream().filter(node -> random.nextInt(3) == 0).toList();
         log.accept(
@@ -102,16 +113,17 @@ final class Restorer {
 
         if (random.nextBoolean()) {
             world.runFor(random.nextLong(1L << random.nextInt(16, 24)));
-            SimNode node = cluster.pick(cluster.nodes);
-            startOnceOn(node, newer.get(node.id()));
+            bringBackANewerFolder();
         }
     }
 
-    private void startOnceOn(SimNode node, SimDisk.Image newer) {
+    /** Starts a node on a folder that the last restore gave up, sees it stop, and gives it its own again. */
+    void bringBackANewerFolder() {
+        SimNode node = cluster.pick(cluster.nodes);
         log.accept(node.name() + " returns on its newer folder");
         node.host.crash();
         SimDisk.Image restored = node.host.disk().copy();
-        node.host.disk().restore(newer);
+        node.host.disk().restore(newer.get(node.id()));
         node.mayMeetAnotherHistory = true;
         node.restart();
         cluster.await("a node on its newer folder to stop", () -> !node.host.isUp(), cluster::toString);
