@@ -314,11 +314,17 @@ final class Commits {
                         .put(offset.stream(), offset));
         Generation last = Generation.decode(record.state());
         boolean hasProgress = record.hasProgress();
+        long firstJoinMillis = last.firstJoinMillis();
         Map<String, Past> pasts = new HashMap<>();
         last.beginnings()
                 .forEach(each -> pasts.put(
                         each.topic(),
-                        new Past(each.moment(), each.generation() != last.number(), hasProgress, each.lostAfter())));
+                        new Past(
+                                each.moment(),
+                                firstJoinMillis,
+                                each.generation() != last.number(),
+                                hasProgress,
+                                each.lostAfter())));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -361,6 +367,9 @@ final class Commits {
 
     private static CompletableFuture<OffsetFetchResponsePartition> refuseIfGone(
             Call<OffsetFetchRequestData> call, String topic, OffsetFetchResponsePartition start) {
+        if (start.errorCode() != Errors.NONE.code()) {
+            return completedFuture(start);
+        }
         int partition = start.partitionIndex();
         return KafkaErrors.orElse(
                 call.caller()
@@ -369,13 +378,22 @@ final class Commits {
                                 feed -> SkipGuard.checkStart(call.caller(), feed, partition, start.committedOffset()))
                         .thenApply(start::setCommittedOffset),
                 why -> {
-                    if (why.isRetryable()) {
-                        throw why;
+                    if (SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)) {
+                        return start.setErrorCode(KafkaErrors.ofReading(why).code());
                     }
-                    return SkipGuard.reportIfGone(call, call.request().groupId(), topic, partition, why)
-                            ? start.setErrorCode(KafkaErrors.ofReading(why).code())
-                            : start;
+                    requireNoSuchTopic(why);
+                    return start;
                 });
+    }
+
+    /** Passes the refusal of a name that is no feed, or a prefix feed. Any other says nothing of where a group starts, so the client must ask again. */
+    private static void requireNoSuchTopic(BraidException why) {
+        if (why.isRetryable() || why.code() == ErrorCode.FORBIDDEN || why.code() == ErrorCode.UNAUTHENTICATED) {
+            throw why;
+        }
+        if (why.code() != ErrorCode.NOT_FOUND && why.code() != ErrorCode.INVALID_ARGUMENT) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, why.getMessage());
+        }
     }
 
     private static Supplier<CompletableFuture<GroupTicket>> askOnceForTicket(Call<OffsetFetchRequestData> call) {
@@ -432,9 +450,7 @@ final class Commits {
                             });
                 });
         return KafkaErrors.orElse(offsets, why -> {
-                    if (why.isRetryable() || why.code() == ErrorCode.FORBIDDEN) {
-                        throw why;
-                    }
+                    requireNoSuchTopic(why);
                     // If the topic comes back, it is another feed.
                     return partitions.stream()
                             .map(partition -> stored.containsKey(partition) || readADroppedFeed ? 0 : NO_OFFSET)

@@ -6,6 +6,7 @@ import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * A finished rebalance. It is stored before any consumer hears of it, so another frontend can go on without a new one.
@@ -74,6 +75,16 @@ record Generation(
         return state.length() == 0
                 ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY)
                 : Records.decode(Generation.class, state);
+    }
+
+    /** Returns the millisecond of the earliest join that the group knows of, whichever member's it was. */
+    long firstJoinMillis() {
+        return LongStream.concat(
+                        beginnings.stream().mapToLong(Beginning::millis),
+                        seats.stream().mapToLong(Seat::joinedAtMillis))
+                .filter(millis -> millis > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     Generation withoutMembers() {

@@ -9,9 +9,11 @@ import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaChecks.PeekHistory;
+import braid.protocol.KafkaChecks.StampBarrier;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,12 +42,13 @@ record StartOffsets(
         Supplier<CompletableFuture<GroupTicket>> ticket) {
     /**
      * @param since when the group began to read the topic
+     * @param firstJoinMillis when the group itself began, with any member and any topic
      * @param hasRebalanced whether the generation is over that was first given the topic, or a static member that was
      *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
      * @param lostAfter as in a ticket, if the group was told of a loss while it had the topic
      */
-    record Past(JoinPoint since, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
+    record Past(JoinPoint since, long firstJoinMillis, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {
@@ -165,6 +168,20 @@ record StartOffsets(
                 // Offset 0 gets the error. A group without any offset does not resume, and so never expires.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
                         ? completedFuture(committed.isEmpty() && !past.hasProgress ? Start.NONE : Start.ZERO)
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(start -> start.equals(Start.NONE) && past.firstJoinMillis < past.since.millis()
+                        ? ifYoungerThanTheGroup(partition, past)
+                        : completedFuture(start));
+    }
+
+    /** A new topic is read whole, also if the member that is first given it is newer still. */
+    private CompletableFuture<Start> ifYoungerThanTheGroup(int partition, Past past) {
+        return caller.offset(feed, partition, Goal.STAMP_TIME, past.firstJoinMillis)
+                .thenCompose(next -> next.changes() == 0
+                        ? oldest(partition).thenApply(first -> new Start(first.offset, true))
+                        : completedFuture(Start.NONE))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                        ? completedFuture(Start.NONE)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -201,7 +218,15 @@ record StartOffsets(
                     if (!history.exists()) {
                         return completedFuture(Start.ZERO);
                     }
-                    return resumes(past, true) || history.hasNewer() ? Outages.refusal() : completedFuture(Start.NONE);
+                    if (resumes(past, true) || history.hasNewer()) {
+                        return Outages.refusal();
+                    }
+                    StampBarrier firstJoin = new StampBarrier(past.firstJoinMillis, 0, List.of());
+                    return past.firstJoinMillis < past.since.millis()
+                            ? caller.client
+                                    .call(new PeekHistory(feed.id(), partition, firstJoin))
+                                    .thenApply(earlier -> earlier.exists() ? Start.NONE : Start.ZERO)
+                            : completedFuture(Start.NONE);
                 });
     }
 

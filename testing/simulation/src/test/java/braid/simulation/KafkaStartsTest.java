@@ -6,6 +6,8 @@ import braid.client.SeekOptions;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.group.GroupRouter;
+import braid.link.LinkProtocol.Failure;
+import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -14,8 +16,10 @@ import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.simulation.SimCluster.Plan;
 import braid.wire.Bytes;
+import braid.wire.Envelope;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +52,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a Kafka group is told to start in the two partitions of a topic. "No offset" sends it to the end. */
@@ -345,6 +350,55 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newTopicIsReadWholeThoughItsFirstMemberIsNewerStill(boolean asksInAnOutage) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        join();
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        save(2, this::keyOfStream);
+        replaceTheMember();
+
+        if (asksInAnOutage) {
+            stallSecondPartition();
+            assertThat(starts(ADDED)).containsExactly(0L, 0L);
+            resume();
+        }
+        assertThat(starts(ADDED)).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void topicThatIsOlderThanTheGroupStartsWhereANewMemberSays() {
+        start(3, SHARDS, 20, 2);
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        connect();
+        save(2, this::keyOfStream);
+        join();
+        save(2, this::keyOfStream);
+        replaceTheMember();
+
+        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TOO_LARGE", "INTERNAL"})
+    void finalErrorIsNotTakenForADroppedTopic(ErrorCode code) {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        commit(TOPIC, "", 1);
+        network.intercept((from, to, envelope, wire) -> wire.accept(
+                envelope.message() instanceof Offset
+                        ? new Envelope(envelope.call(), new Failure(code, "", 0))
+                        : envelope,
+                0));
+
+        assertMustAskAgain();
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+    }
+
     @Test
     void memberThatIsOlderThanTheRetentionCanAddATopic() {
         start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
@@ -434,6 +488,13 @@ final class KafkaStartsTest extends Story {
         commit(TOPIC, "", 1, 1);
         call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
         save(2, this::keyOfStream);
+    }
+
+    /** Its successor is the first to be given the added topic. */
+    private void replaceTheMember() {
+        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
+        member = "";
+        join(TOPIC, ADDED);
     }
 
     private void assertMustAskAgain() {
