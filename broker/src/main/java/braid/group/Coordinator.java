@@ -88,7 +88,7 @@ final class Coordinator {
 
     /** Admits a seek or a drop if nothing has happened since its ticket, and shuts out all that was sent before it. */
     void admitOnce(GroupTicket ticket) {
-        if (ticket.revision() != register.revision()) {
+        if (!register.isUnchangedSince(ticket.revision())) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "Group '" + name + "' changed while this request was under way. Look at it, and try again.");

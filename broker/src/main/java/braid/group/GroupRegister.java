@@ -49,6 +49,7 @@ final class GroupRegister {
     private @Nullable GroupRecord outline;
     private @Nullable BraidException noRoomForStreams;
     private Limit nextLimit = Limit.QUOTA;
+    private long changedAt;
     private int feed;
     private boolean writing;
     private boolean refused;
@@ -71,6 +72,7 @@ final class GroupRegister {
         this.tidy = tidy;
         this.onWritten = onWritten;
         load();
+        changedAt = revision();
     }
 
     static List<Register> allIn(Shard shard) {
@@ -109,6 +111,11 @@ final class GroupRegister {
     /** Returns the stamp of the last write, or 0 if there is no group. */
     long revision() {
         return register == null ? Put.ABSENT : register.stamp();
+    }
+
+    /** Returns whether the group is as it was at a revision, but for the coordinator's own notes on uncommitted work. */
+    boolean isUnchangedSince(long revision) {
+        return changedAt <= revision && revision <= revision();
     }
 
     int size() {
@@ -266,7 +273,12 @@ final class GroupRegister {
     private void onOutcome(boolean failed, List<Runnable> answers) {
         refused = failed;
         noRoomForStreams = failed ? noRoomForStreams : null;
+        GroupRecord before = stored();
         load();
+        GroupRecord after = stored();
+        if (before == null || after == null || !after.equals(before.with(after.uncommitted()))) {
+            changedAt = revision();
+        }
         answers.forEach(Runnable::run);
         writing = !queue.isEmpty();
         if (writing) {

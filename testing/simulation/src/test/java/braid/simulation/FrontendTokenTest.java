@@ -3,6 +3,13 @@ package braid.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
+import braid.link.LinkProtocol.Hello;
+import braid.protocol.SecurityProtocol.WhoAmI;
+import java.util.concurrent.atomic.AtomicBoolean;
+import braid.link.LinkProtocol.Failure;
+import braid.model.Right;
 import braid.access.Security;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
@@ -67,7 +74,7 @@ final class FrontendTokenTest {
         Matcher file = Pattern.compile("accept-tokens-\\w+")
                 .matcher(world.await(admin.admin().status()).problems().toString());
         assertThat(file.find()).isTrue();
-        logIn();
+        logIn(first);
 
         var find = new FindCoordinatorRequestData().setKey("group");
         var answer = consumer.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class);
@@ -86,7 +93,7 @@ final class FrontendTokenTest {
             world.await(admin.admin().createTable(table, 1));
             world.await(admin.writer().put(table, "key", "value"));
         }
-        logIn();
+        logIn(first);
         assertGetsItsRecord("orders");
 
         keepFrontendFromItsNode();
@@ -97,9 +104,35 @@ final class FrontendTokenTest {
         assertGetsItsRecord("wages");
     }
 
-    private void logIn() {
-        var login = new SaslAuthenticateRequestData().setAuthBytes(("\0any\0" + first).getBytes(UTF_8));
-        world.await(consumer.call(SimNode.kafkaAddressOf(0), login, 1, SaslAuthenticateResponseData.class));
+    /** The frontend watches a token on one link, and uses it on others. */
+    @Test
+    void aRevokedConsumerLearnsTheTrueCauseWhicheverLinkHearsFirst() {
+        world.await(admin.admin().createTable("orders", 1));
+        world.await(admin.admin().createTable("wages", 1));
+        world.await(admin.writer().put("orders", "key", "value"));
+        String secret = world.await(admin.tokens().create("search", "search", List.of(new Right(Right.Level.READ, "*"))));
+        assertThat(logIn(secret).errorCode()).isZero();
+        assertGetsItsRecord("orders");
+
+        // The watcher's link is the oldest, so it is the first to be refused, and to greet again.
+        Set<Class<?>> toDelay = new HashSet<>(Set.of(Failure.class, Hello.class, WhoAmI.class));
+        world.network().intercept((from, to, envelope, wire) -> {
+            boolean isWatchers = from.equals(to) && toDelay.remove(envelope.message().getClass());
+            wire.accept(envelope, isWatchers ? 200_000 : 0);
+        });
+        var unused = admin.tokens().revoke("search");
+        while (!toDelay.isEmpty()) {
+            world.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(Errors.forCode(fetch("wages").errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(logIn(secret).errorMessage()).contains("revoked");
+    }
+
+    private SaslAuthenticateResponseData logIn(String token) {
+        var login = new SaslAuthenticateRequestData().setAuthBytes(("\0any\0" + token).getBytes(UTF_8));
+        return world.await(consumer.call(SimNode.kafkaAddressOf(0), login, 1, SaslAuthenticateResponseData.class));
     }
 
     private void keepFrontendFromItsNode() {
