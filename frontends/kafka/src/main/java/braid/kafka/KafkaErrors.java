@@ -16,6 +16,8 @@ import org.apache.kafka.common.protocol.Errors;
  *   <li>{@code OUT_OF_ORDER_SEQUENCE_NUMBER} and {@code UNKNOWN_PRODUCER_ID} make a producer renumber batches that may
  *       be saved already.
  * </ul>
+ *
+ * <p>A revoked token is told to try again: its connection is about to be closed, and its next login names the cause.
  */
 final class KafkaErrors {
     private KafkaErrors() {}
@@ -35,8 +37,8 @@ final class KafkaErrors {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID_ARGUMENT -> Errors.INVALID_TOPIC_EXCEPTION;
             case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
-            case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
-            case CLOSED -> Errors.LEADER_NOT_AVAILABLE;
+            case FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case CLOSED, UNAUTHENTICATED -> Errors.LEADER_NOT_AVAILABLE;
             default -> why.isRetryable() ? Errors.LEADER_NOT_AVAILABLE : Errors.UNKNOWN_SERVER_ERROR;
         };
     }
@@ -45,7 +47,7 @@ final class KafkaErrors {
     static Errors ofReading(BraidException why) {
         return switch (why.code()) {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            case CLOSED -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case CLOSED, UNAUTHENTICATED -> Errors.NOT_LEADER_OR_FOLLOWER;
             default -> why.isRetryable() ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.TOPIC_AUTHORIZATION_FAILED;
         };
     }
@@ -67,7 +69,7 @@ final class KafkaErrors {
             case ALREADY_EXISTS -> Errors.DUPLICATE_SEQUENCE_NUMBER; // Saved long ago; the Java client reports success.
             case WRITER_FORGOTTEN -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved; final, and the producer goes on.
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-            case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case OUT_OF_ORDER -> Errors.NOT_ENOUGH_REPLICAS; // Not saved; send it again, unchanged.
             default -> Errors.REQUEST_TIMED_OUT; // Perhaps saved; send it again, unchanged.
@@ -79,7 +81,7 @@ final class KafkaErrors {
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_GROUP_ID;
             case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
             case TOO_LARGE -> Errors.GROUP_MAX_SIZE_REACHED;
-            case UNAUTHENTICATED, FORBIDDEN -> Errors.GROUP_AUTHORIZATION_FAILED;
+            case FORBIDDEN -> Errors.GROUP_AUTHORIZATION_FAILED;
             default -> Errors.NOT_COORDINATOR;
         };
     }
