@@ -30,6 +30,9 @@ final class Coordinator {
     /** How long progress that nobody waits for stays in memory. */
     private static final int CHECKPOINT_TICKS = 5;
 
+    /** How long it remembers that its last writes left the group as it was, for a seek or a drop that is under way. */
+    private static final int TICKET_TICKS = 10_000 / Sessions.TICK_MILLIS;
+
     final String name;
     final GroupRegister register;
     final Reports reports = new Reports();
@@ -194,7 +197,8 @@ final class Coordinator {
     }
 
     boolean isIdle() {
-        return sessions.isEmpty() && !register.isWriting() && !uncommitted.isBusy();
+        boolean honoursTickets = register.endsWithNotes() && ticksSinceWrite < TICKET_TICKS;
+        return sessions.isEmpty() && !register.isWriting() && !uncommitted.isBusy() && !honoursTickets;
     }
 
     void stop() {

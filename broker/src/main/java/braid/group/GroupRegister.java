@@ -118,6 +118,10 @@ final class GroupRegister {
         return changedAt <= revision && revision <= revision();
     }
 
+    boolean endsWithNotes() {
+        return changedAt != revision();
+    }
+
     int size() {
         return sizeOf(register);
     }

@@ -3,25 +3,24 @@ package braid.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
-import braid.link.LinkProtocol.Hello;
-import braid.protocol.SecurityProtocol.WhoAmI;
-import java.util.concurrent.atomic.AtomicBoolean;
-import braid.link.LinkProtocol.Failure;
-import braid.model.Right;
 import braid.access.Security;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
+import braid.model.Right;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -110,14 +109,16 @@ final class FrontendTokenTest {
         world.await(admin.admin().createTable("orders", 1));
         world.await(admin.admin().createTable("wages", 1));
         world.await(admin.writer().put("orders", "key", "value"));
-        String secret = world.await(admin.tokens().create("search", "search", List.of(new Right(Right.Level.READ, "*"))));
+        String secret =
+                world.await(admin.tokens().create("search", "search", List.of(new Right(Right.Level.READ, "*"))));
         assertThat(logIn(secret).errorCode()).isZero();
         assertGetsItsRecord("orders");
 
         // The watcher's link is the oldest, so it is the first to be refused, and to greet again.
         Set<Class<?>> toDelay = new HashSet<>(Set.of(Failure.class, Hello.class, WhoAmI.class));
         world.network().intercept((from, to, envelope, wire) -> {
-            boolean isWatchers = from.equals(to) && toDelay.remove(envelope.message().getClass());
+            boolean isWatchers =
+                    from.equals(to) && toDelay.remove(envelope.message().getClass());
             wire.accept(envelope, isWatchers ? 200_000 : 0);
         });
         var unused = admin.tokens().revoke("search");

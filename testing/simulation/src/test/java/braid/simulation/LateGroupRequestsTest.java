@@ -2,8 +2,6 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.protocol.GroupProtocol.GetGroupTicket;
-import braid.protocol.GroupProtocol.GroupTicket;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.Groups;
@@ -13,6 +11,8 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -112,16 +112,32 @@ final class LateGroupRequestsTest extends Story {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aGroupCanBeMovedOrDroppedJustAfterAWorkerHasLeftWithABatchInHand(boolean drops) {
-        var worker = world.await(cluster.operator.joinAsync(GroupOptions.of(GROUP, "changes").startingAt(Start.earliest())));
-        await(() -> { var batch = worker.poll(); return batch != null && !batch.isEmpty(); });
+        var worker = world.await(
+                cluster.operator.joinAsync(GroupOptions.of(GROUP, "changes").startingAt(Start.earliest())));
+        await(() -> {
+            var batch = worker.poll();
+            return batch != null && !batch.isEmpty();
+        });
         world.await(worker.leave());
         GroupTicket ticket = world.await(cluster.operator.call(new GetGroupTicket(GROUP)));
         world.await(groups.previewSeek(GROUP, Start.latest()));
         pass(2);
-        assertThat(world.await(cluster.operator.call(new GetGroupTicket(GROUP))).revision()).isGreaterThan(ticket.revision());
+        assertThat(world.await(cluster.operator.call(new GetGroupTicket(GROUP))).revision())
+                .isGreaterThan(ticket.revision());
 
         SeekGroup planned = (SeekGroup) all(SeekGroup.class).get(0);
-        world.await(cluster.operator.call(drops ? new DropGroup(GROUP, false, ticket) : new SeekGroup(GROUP, planned.feedIdentity(), planned.all(), List.of(), List.of(), List.of(), false, ticket)));
+        world.await(cluster.operator.call(
+                drops
+                        ? new DropGroup(GROUP, false, ticket)
+                        : new SeekGroup(
+                                GROUP,
+                                planned.feedIdentity(),
+                                planned.all(),
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                false,
+                                ticket)));
 
         assertThat(drops ? world.await(groups.list()).size() : lag()).isZero();
     }
