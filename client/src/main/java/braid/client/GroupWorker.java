@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.model.Position;
+import braid.model.HandOff;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -211,7 +213,25 @@ public final class GroupWorker implements Source {
                     ErrorCode.CURSOR_FOREIGN,
                     "The store gave a cursor of stream %d for stream %d.".formatted(start.stream(), grant.stream()));
         }
+        requireNoGrowthBetween(start, grant.start().position());
         holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
+    }
+
+    /** The streams that a resize added would begin at the group's start, and so skip what this one gave them. */
+    private void requireNoGrowthBetween(Cursor own, Position groupStart) {
+        if (own.stream() < 0 || own.feedIdentity() != feed().identity() || !own.position().isBefore(groupStart)) {
+            return;
+        }
+        for (HandOff handOff : feed().handOffsAfter(own.stream(), own.position())) {
+            if (handOff.stamp() < groupStart.stamp()
+                    && handOff.streams() > feed().layoutAt(handOff.stamp()).streams()) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        ("The saved cursor of stream %d is from before a resize, and group '%s' starts after that, so the new streams"
+                                        + " would skip changes. Drop the group, delete any cursors of streams %d and above, and start at earliest.")
+                                .formatted(own.stream(), options.group, feed().layoutAt(handOff.stamp()).streams()));
+            }
+        }
     }
 
     private void release(HeldStream holding) {

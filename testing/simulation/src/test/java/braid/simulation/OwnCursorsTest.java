@@ -1,0 +1,60 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.Shape;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A copy keeps its own cursors, and goes on under a new group after its feed was resized. */
+class OwnCursorsTest extends Story {
+    private final Map<Integer, Cursor> saved = new HashMap<>();
+
+    @Test
+    void itIsRefusedIfNewStreamsWouldBeginPastTheirHandOff() {
+        stopAndResizeTo(4);
+
+        assertRefused(ErrorCode.CONFLICT, () -> copy("second", Start.latest()));
+        assertThat(copy("third", Start.earliest())).isEqualTo(100);
+    }
+
+    @Test
+    void butGoesOnIfTheFeedHasShrunk() {
+        stopAndResizeTo(1);
+
+        assertThat(copy("second", Start.latest())).isEqualTo(100);
+    }
+
+    private void stopAndResizeTo(int streams) {
+        start(3, 2, 20, 2);
+        copy("first", Start.latest());
+        world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(streams)));
+        save(100, i -> "key" + i);
+    }
+
+    private int copy(String group, Start start) {
+        GroupWorker worker = world.await(cluster.operator.joinAsync(
+                GroupOptions.of(group, "changes").startingAt(start).ownCursors((stream, epoch) -> saved.get(stream))));
+        int changes = 0;
+        try {
+            for (int second = 0; second < 10; second++) {
+                for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                    changes += batch.changes().size();
+                    saved.put(batch.stream(), batch.cursor());
+                    worker.done(batch.cursor());
+                }
+                pass(1);
+            }
+        } finally {
+            world.await(worker.leave());
+        }
+        return changes;
+    }
+}
