@@ -1,52 +1,58 @@
 package braid.retention;
 
 import braid.model.PartitionSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest start that a shard's leader has given to each named reader in one term. A reader that moves itself to the start
- * can have skipped no further than that. To forget a reader is safe: it is then taken to know the present start.
+ * The starts that a shard has given to named readers. A reader that moves itself to the start can have skipped no further than
+ * that. They are in the shard's log, since the next leader's own start may be an earlier one.
  */
 final class GivenStarts {
-    private static final int MAX_REMEMBERED = 4096;
+    /** A shard has a fixed number of registers for them. Readers that share one are taken to know each other's starts. */
+    private static final int PLACES = 4096;
 
-    /** Until a new leader has heard its replicas' wishes, its start may lie before one that the last leader gave. */
-    private static final long SETTLING_MICROS = 3 * Retention.ROUND_MICROS;
+    /** A start that passed over the changes up to one stamp, and was given with the entry of another. */
+    private record Given(long through, long atStamp) {}
 
-    private record Key(long reader, PartitionSet partitions) {}
+    /** Oldest first. A start replaces all that it reaches, so there are several only after the start has moved back. */
+    private record Stored(List<Given> starts) {}
 
-    private final long term;
-    private final long settledAtMicros;
+    private GivenStarts() {}
 
-    /** The least recently used is first. */
-    private final Map<Key, Long> stamps = new LinkedHashMap<>(16, 0.75f, true);
-
-    GivenStarts(long term, long nowMicros) {
-        this.term = term;
-        this.settledAtMicros = nowMicros + SETTLING_MICROS;
+    /** Completes once the start may be given. */
+    static CompletableFuture<?> note(Shard shard, long reader, PartitionSet partitions, long through) {
+        String key = keyOf(reader, partitions);
+        List<Register> logged = shard.loggedRegisters(key);
+        List<Given> starts = new ArrayList<>(startsIn(logged.isEmpty() ? null : logged.get(logged.size() - 1)));
+        starts.removeIf(earlier -> earlier.through <= through);
+        starts.add(new Given(through, shard.nextStamp()));
+        return shard.update(List.of(new Put(key, Put.ANY, Records.encode(Stored.class, new Stored(starts)))));
     }
 
-    long term() {
-        return term;
+    /** Returns the furthest start that a reader was given at or after a stamp. */
+    static OptionalLong furthest(Shard shard, long reader, PartitionSet partitions, long sinceStamp) {
+        return startsIn(shard.registers().get(keyOf(reader, partitions))).stream()
+                .filter(start -> start.atStamp >= sinceStamp)
+                .mapToLong(Given::through)
+                .max();
     }
 
-    boolean isSettled(long nowMicros) {
-        return nowMicros >= settledAtMicros;
+    private static List<Given> startsIn(@Nullable Register register) {
+        return register == null ? List.of() : Records.decode(Stored.class, requireNonNull(register.value())).starts;
     }
 
-    void note(long reader, PartitionSet partitions, long stamp, long nowMicros) {
-        if (isSettled(nowMicros)) {
-            stamps.merge(new Key(reader, partitions), stamp, Math::max);
-        }
-        if (stamps.size() > MAX_REMEMBERED) {
-            stamps.remove(stamps.keySet().iterator().next());
-        }
-    }
-
-    @Nullable
-    Long of(long reader, PartitionSet partitions) {
-        return stamps.get(new Key(reader, partitions));
+    private static String keyOf(long reader, PartitionSet partitions) {
+        return "kafka/started/%04d".formatted(Math.floorMod(reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
     }
 }

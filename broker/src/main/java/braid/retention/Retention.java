@@ -1,5 +1,6 @@
 package braid.retention;
 
+import java.util.OptionalLong;
 import braid.history.History;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
@@ -56,7 +57,6 @@ public final class Retention {
     private final GrowthForecast growth;
     private final TrimNotes notes;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
-    private final Map<Integer, GivenStarts> givenStarts = new TreeMap<>();
 
     public Retention(NodeContext context, Shards shards, SegmentCleaner cleaner) {
         this.cleaner = cleaner;
@@ -73,7 +73,6 @@ public final class Retention {
 
     public void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
-        givenStarts.keySet().removeIf(id -> shards.get(id) == null);
         List<Shard> all = shards.all();
         if (all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
             shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
@@ -89,7 +88,6 @@ public final class Retention {
             ledgerOf(shard).watchOpenFile(shard);
             Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
-                givenStartsOf(shard); // Notes when its term began.
                 onWish(context.self(), wish);
                 tellFullReplicasOfTrims(shard);
                 continue;
@@ -163,38 +161,28 @@ public final class Retention {
                         new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
     }
 
-    /**
-     * Of a reader that this leader does not remember, it must assume that it knows the present start. A new leader has yet to
-     * hear which ended files that passes over.
-     */
+    /** A reader of which nothing is logged is taken to know the present start. */
     public CompletableFuture<Stamped> givenEarliest(Shard shard, GivenEarliest request) {
-        if (shard.logs().history().hasEndedFiles()
-                && !givenStartsOf(shard).isSettled(context.loop().nowMicros())) {
-            return Futures.refused(ErrorCode.BUSY, "The shard's new leader has yet to hear what has passed retention.");
-        }
-        Long given = givenStartsOf(shard).of(request.reader(), request.partitions());
-        return given != null
-                ? shard.logs()
-                        .earliest(request.partitions())
-                        .thenApply(trimmed -> new Stamped(Math.max(trimmed, given)))
-                : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
-                        .thenApply(present -> new Stamped(present.through()));
+        CompletableFuture<?> current =
+                request.isExact() ? shard.close(Stamps.NONE) : CompletableFuture.completedFuture(null);
+        return current.thenCompose(leading -> {
+            OptionalLong given = GivenStarts.furthest(shard, request.reader(), request.partitions(), request.sinceStamp());
+            return given.isPresent()
+                    ? shard.logs()
+                            .earliest(request.partitions())
+                            .thenApply(trimmed -> new Stamped(Math.max(trimmed, given.getAsLong())))
+                    : lastingEarliest(shard, new LastingEarliest(shard.id(), request.partitions(), 0))
+                            .thenApply(present -> new Stamped(present.through()));
+        });
     }
 
-    /** If the start passes over kept changes, an entry proves that no newer leader remembers an earlier one for the reader. */
-    private CompletableFuture<?> remember(Shard shard, LastingEarliest request, long through) {
+    /** Only a start that passes over kept changes must be in the log before it is given. */
+    private static CompletableFuture<?> remember(Shard shard, LastingEarliest request, long through) {
         if (request.reader() == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        givenStartsOf(shard)
-                .note(
-                        request.reader(),
-                        request.partitions(),
-                        through,
-                        context.loop().nowMicros());
-        return through > shard.logs().history().trimmedThrough()
-                ? shard.close(Stamps.NONE)
-                : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> noted = GivenStarts.note(shard, request.reader(), request.partitions(), through);
+        return through > shard.logs().history().trimmedThrough() ? noted : CompletableFuture.completedFuture(null);
     }
 
     private static CompletableFuture<Long> earliest(Shard shard, PartitionSet partitions, long toBeTrimmed) {
@@ -264,16 +252,6 @@ public final class Retention {
     /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */
     private @Nullable ClusterSettings settings() {
         return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
-    }
-
-    private GivenStarts givenStartsOf(Shard shard) {
-        long term = shard.replica().term();
-        GivenStarts starts = givenStarts.get(shard.id());
-        if (starts == null || starts.term() != term) {
-            starts = new GivenStarts(term, context.loop().nowMicros());
-            givenStarts.put(shard.id(), starts);
-        }
-        return starts;
     }
 
     private TrimProposer ledgerOf(Shard shard) {

@@ -1,5 +1,10 @@
 package braid.topic;
 
+import static java.util.function.Predicate.not;
+import org.jspecify.annotations.Nullable;
+import braid.wire.Bytes;
+import braid.link.Futures;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -24,22 +29,31 @@ import java.util.function.Supplier;
  * Only the connection that was refused can show that, since other consumers may go by the same name.
  */
 final class RefusedOffsets {
-    /** A shard has a fixed number of registers for them, where a new refusal displaces whichever had its place. */
+    /** A shard has a fixed number of registers for them. In one that is full, a new refusal displaces the oldest. */
     private static final int PLACES = 4096;
 
-    private record Refusal(long reader, long offset) {}
+    private static final int REFUSALS_PER_PLACE = 16;
+
+    private record Refused(long reader, long offset) {}
+
+    /** What a register holds: its latest refusal, and the others. */
+    private record Refusal(long reader, long offset, List<Refused> older) {
+        Stream<Refused> all() {
+            return Stream.concat(Stream.of(new Refused(reader, offset)), older.stream());
+        }
+    }
 
     private RefusedOffsets() {}
 
     /** Answers with the end of a partition that uses {@code shard}, if the offset is within it. */
     static CompletableFuture<Offset> claim(
             Leaders leaders, int shard, Feed feed, ClaimOffset claim, Supplier<CompletableFuture<Offset>> end) {
-        Refusal own = new Refusal(claim.reader() + 31 * feed.identity() + claim.stream(), claim.offset());
+        Refused own = new Refused(claim.reader() + 31 * feed.identity() + claim.stream(), claim.offset());
         String key = "kafka/refused/%04d".formatted(Math.floorMod(own.reader, PLACES));
         return leaders.call(new ReadRegisters(shard, key)).thenCompose(read -> {
-            List<Refusal> earlier = read.registers().stream()
+            List<Refused> earlier = read.registers().stream()
                     .map(register -> Records.decode(Refusal.class, requireNonNull(register.value())))
-                    .filter(refusal -> refusal.reader == own.reader)
+                    .flatMap(Refusal::all)
                     .toList();
             if (earlier.contains(own)) {
                 throw foreign("Offset %d did not exist when this client first asked for it. Seek to another."
@@ -47,18 +61,30 @@ final class RefusedOffsets {
             }
             return end.get().thenCompose(found -> {
                 String why = Numbering.of(found).faultOf(claim.offset(), found.changes());
-                Put put = new Put(key, Put.ANY, why.isEmpty() ? null : Records.encode(Refusal.class, own));
-                CompletableFuture<?> stored = why.isEmpty() && (earlier.isEmpty() || !claim.wasRefused())
+                Refused left = new Refused(own.reader, claim.refused());
+                List<Refused> now = Stream.concat(why.isEmpty() ? Stream.empty() : Stream.of(own), earlier.stream().filter(not(left::equals)))
+                        .limit(REFUSALS_PER_PLACE)
+                        .toList();
+                long expected = read.registers().isEmpty() ? Put.ABSENT : read.registers().get(0).stamp();
+                CompletableFuture<?> stored = now.equals(earlier)
                         ? completedFuture(null)
-                        : leaders.call(new UpdateRegisters(shard, List.of(put)));
+                        : leaders.call(new UpdateRegisters(shard, List.of(new Put(key, expected, encode(now)))));
                 return stored.thenApply(done -> {
                     if (!why.isEmpty()) {
                         throw foreign(why);
                     }
                     return found;
-                });
+                }).exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
+                        ? claim(leaders, shard, feed, claim, () -> completedFuture(found))
+                        : CompletableFuture.failedFuture(failure));
             });
         });
+    }
+
+    private static @Nullable Bytes encode(List<Refused> all) {
+        return all.isEmpty()
+                ? null
+                : Records.encode(Refusal.class, new Refusal(all.get(0).reader, all.get(0).offset, all.subList(1, all.size())));
     }
 
     private static BraidException foreign(String why) {

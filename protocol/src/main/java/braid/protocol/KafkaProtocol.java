@@ -105,8 +105,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
          * a change that is older than another's trimmed one.
          */
         TRIMMED,
-        /** The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader may have got. */
-        GIVEN_EARLIEST
+        /** The first change that is neither trimmed, nor before any {@link #EARLIEST} that the given reader has got since the position. */
+        GIVEN_EARLIEST,
+        /** The same with no entry in the logs, so a deposed leader may give too early a one. */
+        RECENT_GIVEN_EARLIEST
     }
 
     /** Looks for a point in a stream of a feed's first layout. */
@@ -149,7 +151,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         }
 
         public String whyStranded() {
-            return ("%d kept changes lie among others that retention.size has removed, and Kafka cannot read across those."
+            return ("%d kept changes lie among others that retention has removed, and Kafka cannot read across those."
                             + " Read them with the library or HTTP, or go without them: seek to offset %d, or to a later time.")
                     .formatted(stranded, Numbering.of(this).offsetAt(changes));
         }
@@ -160,10 +162,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * not of this partition gets {@code CURSOR_FOREIGN}, and again from any node until that consumer claims another.
      *
      * @param reader the same whenever this consumer asks, and for others of its host and {@code client.id}
-     * @param wasRefused whether this very consumer has had the error, so that another offset is its answer to that
+     * @param refused the offset for which this very consumer has just had the error, or {@link Offset#NONE}
      */
     @Tag(219)
-    public record ClaimOffset(int feed, int stream, long offset, long reader, boolean wasRefused)
+    public record ClaimOffset(int feed, int stream, long offset, long reader, long refused)
             implements Request<Offset> {}
 
     @Tag(215)

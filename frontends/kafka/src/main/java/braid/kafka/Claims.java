@@ -38,8 +38,8 @@ final class Claims {
     private final Map<TopicPartition, CompletableFuture<Claim>> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
 
-    /** The partitions in which the client was last told that its offset is beyond the end. */
-    private final Set<TopicPartition> refused = new HashSet<>();
+    /** For the partitions in which the client was last told that its offset is beyond the end, that offset. */
+    private final Map<TopicPartition, Long> refused = new HashMap<>();
 
     /** The identities of the feeds that the client's commits are of, which may have been dropped since. */
     private final Map<TopicPartition, Long> origins = new HashMap<>();
@@ -118,12 +118,12 @@ final class Claims {
     private CompletableFuture<Claim> ask(Call<?> call, Feed feed, TopicPartition name, long offset) {
         return call.caller()
                 .client
-                .call(new ClaimOffset(feed.id(), name.partition(), offset, call.client(), refused.contains(name)))
+                .call(new ClaimOffset(feed.id(), name.partition(), offset, call.client(), refused.getOrDefault(name, Offset.NONE)))
                 .whenComplete((end, failure) -> {
                     if (failure == null) {
                         refused.remove(name);
                     } else if (Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)) {
-                        refused.add(name);
+                        refused.put(name, offset);
                     }
                 })
                 .thenApply(end -> new Claim(feed, name.partition(), end));

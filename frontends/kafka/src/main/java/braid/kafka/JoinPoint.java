@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.Stamps;
 import braid.protocol.KafkaChecks.Reached;
 import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.Collection;
@@ -24,6 +25,11 @@ record JoinPoint(long millis, long lastJoinMillis, long silentShards, List<Reach
 
     StampBarrier line() {
         return new StampBarrier(millis, silentShards, reached);
+    }
+
+    /** Returns a stamp that is below every shard's entries since the first join. */
+    long stampBefore() {
+        return silentShards == 0 ? Stamps.ofMillis(millis) : Stamps.NONE;
     }
 
     /** Returns whether these shards may have stamped later changes before it. */

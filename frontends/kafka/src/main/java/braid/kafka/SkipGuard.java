@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.model.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -67,11 +69,11 @@ final class SkipGuard {
                 () -> completedFuture(offset));
     }
 
-    /** Returns whether any of a group's offsets can no longer be read from, and logs why. Fails if that is not known. */
-    static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, List<KafkaOffset> offsets) {
+    /** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
+    static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
         return Futures.all(offsets.stream()
                         .map(offset ->
-                                KafkaErrors.orElse(requireKept(call, offset).thenApply(kept -> false), why -> {
+                                KafkaErrors.orElse(requireKept(call, joined, offset, goal).thenApply(kept -> false), why -> {
                                     if (why.isRetryable()) {
                                         throw why;
                                     }
@@ -93,7 +95,7 @@ final class SkipGuard {
         return isGone;
     }
 
-    private static CompletableFuture<Long> requireKept(Call<?> call, KafkaOffset stored) {
+    private static CompletableFuture<Long> requireKept(Call<?> call, JoinPoint joined, KafkaOffset stored, Goal goal) {
         Caller caller = call.caller();
         int partition = stored.stream();
         return caller.topic(stored.feed(), partition)
@@ -102,7 +104,7 @@ final class SkipGuard {
                         : caller.outages.either(
                                 feed,
                                 partition,
-                                () -> caller.offset(feed, partition, Goal.GIVEN_EARLIEST, readerOf(call))
+                                () -> caller.client.call(new FindOffset(feed.id(), partition, goal, readerOf(call), Position.endOf(joined.stampBefore())))
                                         .thenApply(first -> requireNotBefore(first, stored.offset())),
                                 Outages::refusal));
     }

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.Goal;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -174,20 +175,20 @@ final class StoredGroup {
         List<KafkaOffset> own = group.partitionsOf(member).stream()
                 .flatMap(each -> offsetIn(new TopicPartition(each.feed(), each.stream())).stream())
                 .toList();
-        var unused = rebalanceIfAnyIsGone(call, own);
+        var unused = rebalanceIfAnyIsGone(call, member, own, Goal.RECENT_GIVEN_EARLIEST);
     }
 
     /** Returns whether a guarded member would commit past records that are gone. A step of one passes none. */
     CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
         return group.guarded(memberId)
-                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream())))
+                .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream()))
                 .filter(last -> next.offset() - last.offset() > 1)
-                .map(last -> rebalanceIfAnyIsGone(call, List.of(last)))
+                .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
-    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(Call<?> call, List<KafkaOffset> stored) {
-        return SkipGuard.isAnyGone(call, name, stored).thenApply(isGone -> {
+    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
+        return SkipGuard.isAnyGone(call, name, member.joined, stored, goal).thenApply(isGone -> {
             if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
                 group.rebalance();
             }

@@ -107,6 +107,21 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void andThoughThatClientIsRefusedAnotherOffsetAndSeeksAway() throws IOException {
+        tableWithTenRecords("crowded");
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0));
+                Wire neighbour = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(errorOf(wire, "crowded", 25)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(errorOf(neighbour, "crowded", 9999)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(errorOf(neighbour, "crowded", 0)).isEqualTo(Errors.NONE);
+        }
+        cluster.write("crowded", 10, 30);
+        try (Wire restarted = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(errorOf(restarted, "crowded", 25)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+    }
+
+    @Test
     void connectionThatOnceReadADroppedFeedTakesASoundOffsetOfTheNewOne() throws IOException {
         tableWithTenRecords("beneath");
         createFeed("passed", "beneath", 1);

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,9 +101,35 @@ final class KafkaHeadStartTest extends Story {
         assertThat(answer).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
-    /** History does not age while its node is down, so the two replicas that remain do not agree that it has passed retention. */
-    @ExpectedToFail
+    @Test
     void soDoesOneWhoseBeginningLiesBeforeTheLastLeaders() {
+        skipAndFailOverToAnEarlierBeginning();
+
+        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    @Test
+    void alsoIfAClientOfTheSameNameIsThenGivenTheEarlierBeginning() {
+        skipAndFailOverToAnEarlierBeginning();
+        assertThat(earliest()).isZero();
+
+        assertThat(commit(12)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    @Test
+    void butAMemberThatJoinsAfterwardsReadsFromThere() {
+        skipAndFailOverToAnEarlierBeginning();
+        var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member);
+        assertThat(call(leave, 1, LeaveGroupResponseData.class).errorCode()).isZero();
+
+        join();
+        assertThat(earliest()).isZero();
+
+        assertThat(commit(6)).isEqualTo(Errors.NONE);
+    }
+
+    /** History does not age while its node is down, so the two replicas that remain do not agree that it has passed retention. */
+    private void skipAndFailOverToAnEarlierBeginning() {
         readWhileTheRecordsLapse(() -> {
             SimNode follower = cluster.nodes.get((leader() + 1) % 3);
             pass(600);
@@ -116,10 +144,6 @@ final class KafkaHeadStartTest extends Story {
         leader.host.kill();
         pass(10);
         bootstrapNode = (cluster.nodes.indexOf(leader) + 1) % 3;
-
-        Errors answer = commit(12);
-        assertThat(answer).isIn(Errors.NONE, Errors.TOPIC_AUTHORIZATION_FAILED);
-        assertThat(answer).as(ExpectedToFail.SYMPTOM).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
     @Test

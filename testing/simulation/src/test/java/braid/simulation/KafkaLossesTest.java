@@ -88,7 +88,7 @@ final class KafkaLossesTest extends Story {
         put();
         put();
 
-        var claim = cluster.operator.call(new ClaimOffset(changes.id(), 0, 2, 1, false));
+        var claim = cluster.operator.call(new ClaimOffset(changes.id(), 0, 2, 1, -1));
         await(claim::isDone);
 
         assertThat(claim).as(ExpectedToFail.SYMPTOM).isCompleted();

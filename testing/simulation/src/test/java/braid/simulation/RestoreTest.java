@@ -516,7 +516,7 @@ final class RestoreTest extends Story {
     private void assertOfAnotherHistory(long offset) {
         assertRefused(
                 offset < put(0) ? ErrorCode.CURSOR_UNSAFE : ErrorCode.CURSOR_FOREIGN,
-                () -> world.await(cluster.operator.call(new ClaimOffset(changes.id(), 0, offset, 1, false))));
+                () -> world.await(cluster.operator.call(new ClaimOffset(changes.id(), 0, offset, 1, -1))));
     }
 
     private List<Catalog.Recovery> recoveries() {
