@@ -96,7 +96,7 @@ public final class Subscriptions {
                         catalog.checksumOfRecovery(catalog.recoveries().size()),
                         current && catalog.get(Schema.PROPOSAL, feed.id()) == null,
                         catalog.dates(),
-                        context.clock().millis())));
+                        context.clock().latestMillis())));
     }
 
     private CompletableFuture<FoundRecovery> findRecovery(int checksum) {

@@ -33,7 +33,7 @@ public final class ClockJudge {
     private static final long ASK_AGAIN_MICROS = 500_000;
     private static final long ASK_SOON_MICROS = 20_000;
     private static final long PATIENCE_MICROS = 1_000_000;
-    private static final long COMPARISON_LIFE_MICROS = 60_000_000;
+    private static final long COMPARISON_LIFE_MICROS = 10_000_000;
 
     /**
      * The readings are times less the monotonic clock's.
@@ -80,6 +80,11 @@ public final class ClockJudge {
         boolean holds = loop.nowMicros() - comparison.atMicros < COMPARISON_LIFE_MICROS
                 && Math.abs(ownReading() - comparison.own) < LEEWAY_MICROS;
         return ((holds ? comparison.agreed : believedReading()) + loop.nowMicros()) / 1000;
+    }
+
+    /** Returns the latest that the time may be. A clock that has just been set right is doubted for a moment. */
+    public long latestMillis() {
+        return Math.max(millis(), loop.wallMicros() / 1000);
     }
 
     /** Gives {@link #millis} once that is the median of what this node and its neighbours believe. Never fails. */

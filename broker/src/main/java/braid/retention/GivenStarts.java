@@ -1,14 +1,14 @@
 package braid.retention;
 
-import braid.model.PartitionSet;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
+import braid.model.PartitionSet;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +53,8 @@ final class GivenStarts {
     }
 
     private static String keyOf(long reader, PartitionSet partitions) {
-        return "kafka/started/%04d".formatted(Math.floorMod(reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
+        return "kafka/started/%04d"
+                .formatted(Math.floorMod(
+                        reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
     }
 }

@@ -1,6 +1,5 @@
 package braid.retention;
 
-import java.util.OptionalLong;
 import braid.history.History;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
@@ -23,6 +22,7 @@ import braid.shard.Shards;
 import braid.shard.TrimNotes;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +166,8 @@ public final class Retention {
         CompletableFuture<?> current =
                 request.isExact() ? shard.close(Stamps.NONE) : CompletableFuture.completedFuture(null);
         return current.thenCompose(leading -> {
-            OptionalLong given = GivenStarts.furthest(shard, request.reader(), request.partitions(), request.sinceStamp());
+            OptionalLong given =
+                    GivenStarts.furthest(shard, request.reader(), request.partitions(), request.sinceStamp());
             return given.isPresent()
                     ? shard.logs()
                             .earliest(request.partitions())

@@ -110,7 +110,8 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     /** Asks up to which stamp changes are trimmed, or may have been passed over by a reader's {@link LastingEarliest} since a stamp. */
     @Tag(600)
-    public record GivenEarliest(int shard, PartitionSet partitions, long reader, long sinceStamp, boolean isExact) implements ToShard<Stamped> {}
+    public record GivenEarliest(int shard, PartitionSet partitions, long reader, long sinceStamp, boolean isExact)
+            implements ToShard<Stamped> {}
 
     /** Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size. */
     @Tag(381)

@@ -107,7 +107,12 @@ final class Offsets {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> lastingEarliest(request.given());
             case GIVEN_EARLIEST, RECENT_GIVEN_EARLIEST ->
-                atHighest((shard, set) -> leaders.call(new GivenEarliest(shard, set, request.given(), request.position().stamp(), request.goal() == Goal.GIVEN_EARLIEST)));
+                atHighest((shard, set) -> leaders.call(new GivenEarliest(
+                        shard,
+                        set,
+                        request.given(),
+                        request.position().stamp(),
+                        request.goal() == Goal.GIVEN_EARLIEST)));
             case FIRST_KEPT -> earliestUnlessAt(request.given());
             case TRIMMED -> trimmed();
             case LATEST -> latest();

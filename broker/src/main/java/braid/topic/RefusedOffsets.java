@@ -1,13 +1,10 @@
 package braid.topic;
 
-import static java.util.function.Predicate.not;
-import org.jspecify.annotations.Nullable;
-import braid.wire.Bytes;
-import braid.link.Futures;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
 
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -18,10 +15,13 @@ import braid.protocol.Numbering;
 import braid.shard.Registers.Put;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets that consumers were refused as not of their partitions. One that went on asking for its offset would skip
@@ -62,21 +62,26 @@ final class RefusedOffsets {
             return end.get().thenCompose(found -> {
                 String why = Numbering.of(found).faultOf(claim.offset(), found.changes());
                 Refused left = new Refused(own.reader, claim.refused());
-                List<Refused> now = Stream.concat(why.isEmpty() ? Stream.empty() : Stream.of(own), earlier.stream().filter(not(left::equals)))
+                List<Refused> now = Stream.concat(
+                                why.isEmpty() ? Stream.empty() : Stream.of(own),
+                                earlier.stream().filter(not(left::equals)))
                         .limit(REFUSALS_PER_PLACE)
                         .toList();
-                long expected = read.registers().isEmpty() ? Put.ABSENT : read.registers().get(0).stamp();
+                long expected = read.registers().isEmpty()
+                        ? Put.ABSENT
+                        : read.registers().get(0).stamp();
                 CompletableFuture<?> stored = now.equals(earlier)
                         ? completedFuture(null)
                         : leaders.call(new UpdateRegisters(shard, List.of(new Put(key, expected, encode(now)))));
                 return stored.thenApply(done -> {
-                    if (!why.isEmpty()) {
-                        throw foreign(why);
-                    }
-                    return found;
-                }).exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
-                        ? claim(leaders, shard, feed, claim, () -> completedFuture(found))
-                        : CompletableFuture.failedFuture(failure));
+                            if (!why.isEmpty()) {
+                                throw foreign(why);
+                            }
+                            return found;
+                        })
+                        .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
+                                ? claim(leaders, shard, feed, claim, () -> completedFuture(found))
+                                : CompletableFuture.failedFuture(failure));
             });
         });
     }
@@ -84,7 +89,8 @@ final class RefusedOffsets {
     private static @Nullable Bytes encode(List<Refused> all) {
         return all.isEmpty()
                 ? null
-                : Records.encode(Refusal.class, new Refusal(all.get(0).reader, all.get(0).offset, all.subList(1, all.size())));
+                : Records.encode(
+                        Refusal.class, new Refusal(all.get(0).reader, all.get(0).offset, all.subList(1, all.size())));
     }
 
     private static BraidException foreign(String why) {

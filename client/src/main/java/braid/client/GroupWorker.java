@@ -1,11 +1,11 @@
 package braid.client;
 
-import braid.model.Position;
-import braid.model.HandOff;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.ReadProtocol.Described;
 import java.time.Duration;
@@ -219,7 +219,9 @@ public final class GroupWorker implements Source {
 
     /** The streams that a resize added would begin at the group's start, and so skip what this one gave them. */
     private void requireNoGrowthBetween(Cursor own, Position groupStart) {
-        if (own.stream() < 0 || own.feedIdentity() != feed().identity() || !own.position().isBefore(groupStart)) {
+        if (own.stream() < 0
+                || own.feedIdentity() != feed().identity()
+                || !own.position().isBefore(groupStart)) {
             return;
         }
         for (HandOff handOff : feed().handOffsAfter(own.stream(), own.position())) {
@@ -229,7 +231,10 @@ public final class GroupWorker implements Source {
                         ErrorCode.CONFLICT,
                         ("The saved cursor of stream %d is from before a resize, and group '%s' starts after that, so the new streams"
                                         + " would skip changes. Drop the group, delete any cursors of streams %d and above, and start at earliest.")
-                                .formatted(own.stream(), options.group, feed().layoutAt(handOff.stamp()).streams()));
+                                .formatted(
+                                        own.stream(),
+                                        options.group,
+                                        feed().layoutAt(handOff.stamp()).streams()));
             }
         }
     }

@@ -13,9 +13,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +116,8 @@ final class Claims {
     private CompletableFuture<Claim> ask(Call<?> call, Feed feed, TopicPartition name, long offset) {
         return call.caller()
                 .client
-                .call(new ClaimOffset(feed.id(), name.partition(), offset, call.client(), refused.getOrDefault(name, Offset.NONE)))
+                .call(new ClaimOffset(
+                        feed.id(), name.partition(), offset, call.client(), refused.getOrDefault(name, Offset.NONE)))
                 .whenComplete((end, failure) -> {
                     if (failure == null) {
                         refused.remove(name);

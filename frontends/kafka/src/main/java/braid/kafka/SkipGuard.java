@@ -1,14 +1,14 @@
 package braid.kafka;
 
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.model.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Position;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
@@ -70,10 +70,11 @@ final class SkipGuard {
     }
 
     /** Returns whether any of a member's offsets can no longer be read from, and logs why. Fails if that is not known. */
-    static CompletableFuture<Boolean> isAnyGone(Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
+    static CompletableFuture<Boolean> isAnyGone(
+            Call<?> call, String group, JoinPoint joined, List<KafkaOffset> offsets, Goal goal) {
         return Futures.all(offsets.stream()
-                        .map(offset ->
-                                KafkaErrors.orElse(requireKept(call, joined, offset, goal).thenApply(kept -> false), why -> {
+                        .map(offset -> KafkaErrors.orElse(
+                                requireKept(call, joined, offset, goal).thenApply(kept -> false), why -> {
                                     if (why.isRetryable()) {
                                         throw why;
                                     }
@@ -104,7 +105,13 @@ final class SkipGuard {
                         : caller.outages.either(
                                 feed,
                                 partition,
-                                () -> caller.client.call(new FindOffset(feed.id(), partition, goal, readerOf(call), Position.endOf(joined.stampBefore())))
+                                () -> caller.client
+                                        .call(new FindOffset(
+                                                feed.id(),
+                                                partition,
+                                                goal,
+                                                readerOf(call),
+                                                Position.endOf(joined.stampBefore())))
                                         .thenApply(first -> requireNotBefore(first, stored.offset())),
                                 Outages::refusal));
     }

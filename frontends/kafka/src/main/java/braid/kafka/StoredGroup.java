@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import braid.protocol.KafkaProtocol.Goal;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -14,6 +13,7 @@ import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaChecks.StampBarrier;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -182,12 +182,13 @@ final class StoredGroup {
     CompletableFuture<Boolean> wouldSkip(Call<?> call, String memberId, KafkaOffset next) {
         return group.guarded(memberId)
                 .flatMap(member -> offsetIn(new TopicPartition(next.feed(), next.stream()))
-                .filter(last -> next.offset() - last.offset() > 1)
-                .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
+                        .filter(last -> next.offset() - last.offset() > 1)
+                        .map(last -> rebalanceIfAnyIsGone(call, member, List.of(last), Goal.GIVEN_EARLIEST)))
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
-    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
+    private CompletableFuture<Boolean> rebalanceIfAnyIsGone(
+            Call<?> call, Member member, List<KafkaOffset> stored, Goal goal) {
         return SkipGuard.isAnyGone(call, name, member.joined, stored, goal).thenApply(isGone -> {
             if (isGone && failure == null && group.phase() == Group.Phase.STABLE) {
                 group.rebalance();
