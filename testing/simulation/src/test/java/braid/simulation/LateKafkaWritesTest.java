@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.simulation.SimCluster.Plan;
+import braid.config.NodeConfig.Policy;
 import static braid.simulation.HandProducer.plain;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
@@ -40,12 +42,13 @@ final class LateKafkaWritesTest extends Story {
 
     @Test
     void aPinnedWriteThatWaitsBehindAFloodLapses() {
-        start(3, 1, 20, 1);
+        start(new Plan(3, 1, Policy.DEFAULT, tuning(8 << 10, 4, 64 << 10, 1 << 20)), 20, 1);
         world.await(cluster.operator.admin().createPinnedTable("busy", 1));
         world.await(cluster.operator.admin().createPinnedTable("carts", 1));
         HandProducer dying = new HandProducer(cluster, "", 0);
         HandProducer successor = new HandProducer(cluster, "", 1);
         world.await(dying.send(to("carts", 0, dying.numbered(0, 0, record(1, "key", "first")))));
+        world.await(dying.send(to("busy", 0, dying.numbered(0, 0, record(1, "key", "first")))));
         world.await(successor.send(to("carts", 0, plain(record(1, "key", "second")))));
         List<HandProducer> flood = IntStream.range(0, 60)
                 .mapToObj(number -> new HandProducer(cluster, "", 2))
@@ -56,10 +59,10 @@ final class LateKafkaWritesTest extends Story {
         flood.forEach(each -> {
             var unused = each.send(to("busy", 0, plain(record(1, "key", large))));
         });
-        world.runFor(100_000);
+        pass(1);
 
         var unused = dying.send(
-                to("busy", 0, dying.numbered(0, 0, record(2, "key", "beside"))),
+                to("busy", 0, dying.numbered(0, 1, record(2, "key", "beside"))),
                 to("carts", 0, dying.numbered(0, 1, record(2, "key", "old"))));
         world.runFor(50_000);
         dying.client.close();
