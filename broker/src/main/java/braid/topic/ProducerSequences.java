@@ -203,7 +203,7 @@ final class ProducerSequences {
         Answered answered = batch.connection().answered();
         boolean mayHideARetry = reusesNumber && !answered.hasFailedBeside(batch.epoch(), batch.sequence());
         boolean isInTurn = sameEpoch
-                ? batch.sequence() == mark.next || batch.sequence() == plus(mark.next, mark.skipped)
+                ? plus(batch.sequence(), -mark.next) <= mark.skipped
                 : batch.epoch() > mark.epoch && batch.sequence() == 0;
         if (mayHideARetry) {
             unanswered = unanswered.with(mark.recent, now);
@@ -246,7 +246,7 @@ final class ProducerSequences {
         // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
         RecordFingerprints traces = (sameEpoch ? mark.traces() : RecordFingerprints.NONE).with(batch, now);
         long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
-        int skipped = sameEpoch && batch.sequence() == mark.next ? Math.max(0, mark.skipped - batch.count()) : 0;
+        int skipped = sameEpoch && isInTurn ? Math.max(0, mark.skipped - plus(endOf(batch), -mark.next)) : 0;
         int reuses = mayHideARetry ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
         put(
                 key,

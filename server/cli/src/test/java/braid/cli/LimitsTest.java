@@ -62,8 +62,12 @@ final class LimitsTest {
     @Test
     void theKafkaFrontendClosesOnALargeFrameAndOnTooManyConnections() throws IOException {
         Socket large = connect(cluster.kafkaAddress(0));
-        new DataOutputStream(large.getOutputStream()).writeInt((8 << 20) + 1);
+        new DataOutputStream(large.getOutputStream()).writeInt((100 << 20) + 1);
         assertThat(large.getInputStream().read()).isNegative();
+        Socket largeForNoWrite = connect(cluster.kafkaAddress(0));
+        // A length of 8 MiB and one byte, then the key of Metadata.
+        largeForNoWrite.getOutputStream().write(new byte[] {0, (byte) 0x80, 0, 1, 0, 3});
+        assertThat(largeForNoWrite.getInputStream().read()).isNegative();
 
         for (int i = 0; i < CONNECTIONS; i++) {
             Socket socket = connect(cluster.kafkaAddress(0));

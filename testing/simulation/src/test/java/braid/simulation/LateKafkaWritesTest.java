@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.simulation.SimCluster.Plan;
-import braid.config.NodeConfig.Policy;
 import static braid.simulation.HandProducer.plain;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.config.NodeConfig.Policy;
+import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

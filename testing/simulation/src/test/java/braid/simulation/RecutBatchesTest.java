@@ -52,6 +52,18 @@ final class RecutBatchesTest extends Story {
         assertThat(saved()).isEqualTo("abce");
     }
 
+    @Test
+    void aLongerCopyThatComesLateDoesNotPutItsProducerOutOfTurn() {
+        start(Library.SARAMA, true);
+        assertThat(send(0, 0, "a")).isEqualTo(NONE);
+        producer.reconnect(1);
+        assertThat(send(0, 0, "abcde")).isEqualTo(INVALID_RECORD);
+        producer.reconnect(2);
+
+        assertThat(send(0, 0, "abc")).isEqualTo(INVALID_RECORD);
+        assertThat(send(0, 3, "d")).isEqualTo(NONE);
+    }
+
     @ParameterizedTest
     @EnumSource
     void newRecordsUnderAnOldNumberAreNotCalledSaved(Library library) {
