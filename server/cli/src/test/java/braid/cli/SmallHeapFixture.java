@@ -132,7 +132,7 @@ abstract class SmallHeapFixture {
                     .as(Files.readString(cluster.log(node)))
                     .singleElement()
                     .asString()
-                    .endsWith(" 0");
+                    .endsWith(" 0.0");
         }
     }
 
