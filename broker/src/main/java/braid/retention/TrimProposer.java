@@ -10,6 +10,7 @@ import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.LogMarks.Lapse;
+import braid.shard.LostTables;
 import braid.shard.Shard;
 import braid.shard.TrimNotes;
 import braid.wire.Message;
@@ -125,6 +126,11 @@ final class TrimProposer {
             decidedUnder = wish.settings();
             follow();
             heard.clear();
+        }
+        if (!LostTables.in(shard, context.catalog()).isEmpty()) {
+            follow();
+            heard.clear();
+            return;
         }
         long now = context.loop().nowMicros();
         heard.put(node, new Heard(wish, now));

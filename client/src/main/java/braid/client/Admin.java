@@ -160,7 +160,7 @@ public final class Admin {
 
     /** Makes a previewed change, also one that removes history. Fails with {@code CONFLICT} if another came between. */
     public CompletableFuture<Void> changeSettings(SettingsChange previewed) {
-        return once(ticket -> new ChangeSettings(ticket, previewed.before(), previewed.after()))
+        return once(ticket -> new ChangeSettings(ticket, previewed.before(), previewed.after(), previewed.lostTables()))
                 .thenAccept(done -> {});
     }
 

@@ -13,6 +13,7 @@ import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.PartitionSet;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -21,8 +22,10 @@ import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.Arguments;
 import braid.retention.ReplicaAges;
+import braid.shard.LostTables;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +95,8 @@ final class SettingsEditor {
                                     .filter(shard -> counts.get(shard).isEmpty())
                                     .boxed()
                                     .toList(),
-                            after.limitsSize() ? Math.max(0, fullest - after.retentionBytes()) : 0));
+                            after.limitsSize() ? Math.max(0, fullest - after.retentionBytes()) : 0,
+                            asked.retentionMillis() == null ? List.of() : census.lostTables(catalog)));
         });
     }
 
@@ -125,6 +129,16 @@ final class SettingsEditor {
         if (!checked(change.after()).equals(now) && !asPreviewed) {
             throw new BraidException(
                     ErrorCode.CONFLICT, "The cluster's settings have changed since the preview. Look at them again.");
+        }
+        Arguments.require(
+                change.lostTables().stream().allMatch(id -> id > 0 && id <= Limits.TABLES),
+                "A lost table's id is from 1 to %d.",
+                Limits.TABLES);
+        List<Integer> lost = change.lostTables().stream()
+                .filter(id -> catalog.table(id) == null)
+                .toList();
+        if (!lost.isEmpty()) {
+            draft.put(LostTables.GIVEN_UP, "", LostTables.GivenUp.in(catalog).and(lost));
         }
         Schema.Adopted commanded = new Schema.Adopted(change.after(), true);
         if (!commanded.equals(catalog.get(Schema.SETTINGS, ""))) {

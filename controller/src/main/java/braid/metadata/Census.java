@@ -1,8 +1,10 @@
 package braid.metadata;
 
+import braid.catalog.CatalogCopy;
 import braid.metadata.ControlProtocol.Report;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
+import braid.shard.LostTables;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,6 +77,18 @@ public final class Census {
     /** Returns whether some replica of a shard waits for the record of a restore. */
     public boolean isHeld(int shard) {
         return held.contains(shard);
+    }
+
+    /** Returns the ids of the {@link LostTables}. A node's own copy of the catalog may be behind. */
+    public List<Integer> lostTables(CatalogCopy catalog) {
+        return reports.values().stream()
+                .filter(report -> report.edition().sharesHistoryWith(catalog.edition()))
+                .flatMap(report -> report.lostTables().stream())
+                .filter(table -> catalog.table(table) == null
+                        && !LostTables.GivenUp.in(catalog).tables().contains(table))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public boolean isLed(int shard) {

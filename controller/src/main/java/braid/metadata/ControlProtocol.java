@@ -76,6 +76,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * @param held the shards that serve nobody here until their restore is recorded
      * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      * @param unreached the other voters of its shards that it does not hear, or that do not hear it
+     * @param lostTables the ids of the {@link braid.shard.LostTables} in its shards
      */
     public record Report(
             int node,
@@ -88,7 +89,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<Integer> held,
             boolean diskHung,
             boolean onProbation,
-            List<Integer> unreached) {}
+            List<Integer> unreached,
+            List<Integer> lostTables) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

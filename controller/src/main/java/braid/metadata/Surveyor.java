@@ -10,6 +10,7 @@ import braid.metadata.ControlProtocol.Survey;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.LostTables;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +147,10 @@ public final class Surveyor {
                         .flatMap(replica -> replica.members().voters().stream())
                         .distinct()
                         .filter(node -> node != context.self() && replicas.reachedAs(node) == 0)
+                        .toList(),
+                shards.all().stream()
+                        .flatMap(shard -> LostTables.in(shard, catalog).stream())
+                        .distinct()
                         .toList());
     }
 }

@@ -16,6 +16,7 @@ import braid.metadata.ConsentWait;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
+import braid.placement.Assessment;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -258,6 +259,14 @@ final class ClusterDoctor {
 
     private void examineShards() {
         status.problems().forEach(this::examineHeld);
+        status.problems().stream()
+                .filter(problem -> problem.startsWith(Assessment.LOST_TABLES))
+                .forEach(problem -> add(
+                        WARNING,
+                        Ailment.NO_RETENTION,
+                        "lost tables",
+                        problem.replace(Assessment.SALVAGE_TABLES, "").strip(),
+                        Assessment.SALVAGE_TABLES));
         byBlockers(false).forEach(this::examineLeaderless);
         byBlockers(true).forEach((blockers, shards) -> {
             List<Integer> returning = blockers.stream()

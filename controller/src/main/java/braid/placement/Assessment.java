@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares what the nodes report with what the catalog wants, and says what differs. */
 public final class Assessment {
+    /** How the problem of lost tables begins, and how it ends. */
+    public static final String LOST_TABLES = "The catalog has lost these tables: ";
+
+    public static final String SALVAGE_TABLES =
+            "Stop a node of each for a moment, and get the changes out with 'braid node salvage'."
+                    + " Then give them up with 'braid cluster set --retention DURATION --force'.";
 
     private final CatalogCopy catalog;
     private final Census census;
@@ -111,6 +117,11 @@ public final class Assessment {
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
+        List<Integer> lost = census.lostTables(catalog);
+        if (!lost.isEmpty()) {
+            problems.add(LOST_TABLES + lost.stream().map(id -> "#" + id).collect(joining(", "))
+                    + ". The shards that have their changes trim nothing. " + SALVAGE_TABLES);
+        }
         boolean available = catalog.charter().formed()
                 && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
         return new ClusterStatus(

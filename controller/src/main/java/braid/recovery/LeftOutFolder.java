@@ -14,12 +14,12 @@ import braid.model.Stamps;
 import braid.model.Words;
 import braid.raft.Eras;
 import braid.raft.LogPosition;
+import braid.replication.StoredLog;
 import braid.shard.StoredShard;
 import braid.wire.Records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +44,9 @@ public final class LeftOutFolder {
 
     /** A table as one replica means it; {@code kept} if the cluster can read the changes of it that both logs have. */
     private record Named(int id, String name, boolean kept) {}
+
+    /** A lost table and a later one may have the same name, and changes in the same replica. */
+    private record Source(StoredShard replica, Named table) {}
 
     private final Map<String, Fact> facts = new TreeMap<>();
     private final Map<Integer, Feed> presentTables = new HashMap<>();
@@ -117,27 +120,38 @@ public final class LeftOutFolder {
 
     /** Hands over a table's missing changes, shard by shard, and so each partition's in the order in which they were saved. */
     public void read(String name, Consumer<Run> use) throws IOException {
-        Map<StoredShard, Named> sources = replicasOf(name);
-        if (sources.entrySet().stream().anyMatch(source -> source.getValue().kept && isUncompared(source.getKey()))) {
+        List<Source> sources = sourcesOf(name);
+        if (sources.stream().anyMatch(source -> source.table.kept && isUncompared(source.replica))) {
             throw notCompared();
         }
-        for (Map.Entry<StoredShard, Named> source : sources.entrySet()) {
-            read(source.getKey(), source.getValue(), use);
+        for (Source source : sources) {
+            read(source.replica, source.table, use);
         }
     }
 
     /** Does the same with all that the folder has of a table, for a node that cannot compare its logs with the cluster's. */
     public void readAll(String name, Consumer<Run> use) throws IOException {
-        for (Map.Entry<StoredShard, Named> source : replicasOf(name).entrySet()) {
-            source.getKey().read(source.getValue().id, Stamps.NONE, use);
+        for (Source source : sourcesOf(name)) {
+            source.replica.read(source.table.id, Stamps.NONE, use);
         }
     }
 
-    private Map<StoredShard, Named> replicasOf(String name) {
-        Map<StoredShard, Named> sources = new LinkedHashMap<>();
-        replicas.forEach(replica -> tablesOf(replica).stream()
-                .filter(table -> table.name.equals(name))
-                .forEach(table -> sources.put(replica, table)));
+    /** Throws if damage to a folder's journal hides records from a salvage. Blocks. */
+    public static void requireWholeJournal(Disk disk) throws IOException {
+        if (StoredLog.areCutShort(disk)) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The folder's journal is damaged, or a power cut has torn its last write. What follows that place was left out."
+                            + " Salvage the same shards from another node's folder, if there is one.");
+        }
+    }
+
+    private List<Source> sourcesOf(String name) {
+        List<Source> sources = replicas.stream()
+                .flatMap(replica -> tablesOf(replica).stream()
+                        .filter(table -> table.name.equals(name))
+                        .map(table -> new Source(replica, table)))
+                .toList();
         if (sources.isEmpty()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.shard.Command;
+import braid.testing.SimDisk;
 import braid.upkeep.UpkeepProtocol.GetPiece;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -270,6 +272,18 @@ class ConsentTest {
         StoppedNodes.await(cluster, 1);
 
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("payroll", List.of("salary")));
+    }
+
+    @Test
+    void aSalvageSaysThatDamageToTheJournalHidesChanges() throws IOException {
+        writeWithoutNodeZero("Qz7#kW2$", "hidden");
+        SimDisk disk = cluster.host(1).disk();
+        cluster.host(1).restart();
+        LeftOutFolder.requireWholeJournal(disk);
+
+        disk.flipBit("journal-0", new String(cluster.readFile(1, "journal-0").copy(), ISO_8859_1).indexOf("Qz7#kW2$"));
+
+        assertThatThrownBy(() -> LeftOutFolder.requireWholeJournal(disk)).hasMessageContaining("damaged");
     }
 
     @Test

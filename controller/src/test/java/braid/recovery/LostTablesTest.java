@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.control.ForcedRecovery;
+import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.PartitionSet;
+import braid.protocol.AdminProtocol.SettingsChange;
 import braid.testing.SimDisk;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,8 +59,77 @@ class LostTablesTest {
     }
 
     @Test
+    void aLostTablesChangesOutlastTheRetentionUntilAnOperatorGivesThemUp() throws IOException {
+        TestCluster cluster = TestCluster.of(6);
+        loseATableAndItsFeed(cluster);
+        cluster.runFor(10_000);
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("lost these tables: #2"));
+        SettingsChange preview = cluster.await(cluster.admin.previewSettings(Duration.ofSeconds(5), null, null));
+        assertThat(preview.lostTables()).containsExactly(2);
+
+        cluster.await(cluster.admin.changeSettings(
+                new SettingsChange(preview.before(), preview.after(), 0, List.of(), 0, List.of())));
+        assertThat(salvagedAfterHalfAMinute(cluster)).isPositive();
+
+        cluster.await(cluster.admin.changeSettings(preview));
+        assertThat(salvagedAfterHalfAMinute(cluster)).isZero();
+        assertThat(cluster.status().problems()).noneMatch(problem -> problem.contains("tables"));
+    }
+
+    @Test
     void aNewTableOrFeedNeverHasTheIdOfOneThatARecoveredCatalogLost() {
         TestCluster cluster = TestCluster.of(6);
+        Feed lost = loseATableAndItsFeed(cluster);
+
+        cluster.await(cluster.admin.createTable("newsletter", 48));
+        Feed feed = cluster.await(cluster.admin.createFeed("letters", List.of("newsletter"), List.of(), 2));
+
+        assertThat(cluster.readAll("newsletter")).isEmpty();
+        assertThat(feed.id()).isGreaterThan(lost.id());
+    }
+
+    @Test
+    void aLostTableIsSalvagedWholeThoughAnotherHasItsNameNow() {
+        TestCluster cluster = TestCluster.of(5);
+        cluster.runFor(1_000);
+        cluster.kill(2);
+        cluster.await(cluster.admin.createTable("orders", 48));
+        cluster.write("orders", "lost", 200);
+        cluster.runFor(1_000);
+        long onItsDisk = cluster.node(0).shards().all().stream()
+                .mapToLong(shard -> cluster.await(
+                        shard.logs().countThrough(PartitionSet.ALL, shard.logs().lastStamp())))
+                .sum();
+        cluster.kill(0);
+        cluster.runFor(13_000);
+        cluster.kill(1, 3, 4);
+        cluster.start(2);
+        cluster.runFor(3_000);
+        cluster.await(ForcedRecovery.ofShard(cluster.admin, -1));
+        IntStream.of(3, 4).forEach(cluster::start);
+        cluster.runFor(5_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.admin));
+        BraidClient client = cluster.connect(2);
+        cluster.await(client.admin().createTable("orders", 48));
+        IntStream.range(0, 100).forEach(i -> cluster.await(client.writer().put("orders", "new" + i, "v")));
+
+        // It catches up on the shards that were not recovered, before it compares the others and stops.
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof LeftOutProtocol.ReadTermIds)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        cluster.start(0);
+        cluster.runFor(5_000);
+        cluster.world.network().intercept(null);
+        StoppedNodes.await(cluster, 0);
+
+        assertThat(StoppedNodes.salvage(cluster, 0).keys().get("orders"))
+                .hasSize((int) onItsDisk)
+                .allMatch(key -> key.startsWith("lost"));
+    }
+
+    private static Feed loseATableAndItsFeed(TestCluster cluster) {
         cluster.await(cluster.admin.createTable("orders", 48));
         cluster.kill(2);
         cluster.runFor(12_000);
@@ -69,12 +143,15 @@ class LostTablesTest {
         IntStream.of(3, 4, 5).forEach(cluster::start);
         cluster.runFor(5_000);
         cluster.await(ForcedRecovery.ofAll(cluster.admin));
+        return lost;
+    }
 
-        cluster.await(cluster.admin.createTable("newsletter", 48));
-        Feed feed = cluster.await(cluster.admin.createFeed("letters", List.of("newsletter"), List.of(), 2));
-
-        assertThat(cluster.readAll("newsletter")).isEmpty();
-        assertThat(feed.id()).isGreaterThan(lost.id());
+    private static long salvagedAfterHalfAMinute(TestCluster cluster) throws IOException {
+        cluster.runFor(30_000);
+        return new LeftOutFolder(cluster.host(3).disk(), shard -> true)
+                .count().stream()
+                        .mapToLong(shard -> shard.tables().getOrDefault("#2", 0L))
+                        .sum();
     }
 
     /** Returns a client that has looked up a table since the backup to which the cluster has gone back. */

@@ -253,6 +253,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param changesTooOld how many retained changes are older than a shorter retention
      * @param uncountedShards the shards that are left out of that number, because they did not answer
      * @param bytesOverSize by how much the history of the fullest node is over the size limit
+     * @param lostTables the ids of tables that the catalog has lost, whose changes retention would then remove like any others
      */
     @Tag(138)
     public record SettingsChange(
@@ -260,17 +261,19 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             ClusterSettings after,
             long changesTooOld,
             List<Integer> uncountedShards,
-            long bytesOverSize)
+            long bytesOverSize,
+            List<Integer> lostTables)
             implements Message {
         /** Returns whether the cluster would keep less, now or later. */
         public boolean shortens() {
-            return before == null || after.keepLessThan(before);
+            return before == null || after.keepLessThan(before) || !lostTables.isEmpty();
         }
     }
 
-    /** Changes the settings, unless they are no longer those that were previewed. */
+    /** Changes the settings, unless they are no longer those that were previewed. It gives up only the lost tables that it names. */
     @Tag(139)
-    public record ChangeSettings(long ticket, @Nullable ClusterSettings before, ClusterSettings after)
+    public record ChangeSettings(
+            long ticket, @Nullable ClusterSettings before, ClusterSettings after, List<Integer> lostTables)
             implements Request<Done> {}
     /** Says that the cluster's last start was from older copies of all its disks, or only asks what those held. */
     @Tag(140)

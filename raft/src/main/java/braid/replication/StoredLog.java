@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,12 @@ public record StoredLog(int shard, long term, @Nullable Checkpoint checkpoint, L
             }
         });
         return logs;
+    }
+
+    /** Returns whether the journal has had more than {@link #allOn} finds. Blocks. */
+    public static boolean areCutShort(Disk disk) throws IOException {
+        AtomicBoolean goesOn = new AtomicBoolean();
+        return Inspection.run(disk, kept -> {}, cutOff -> goesOn.set(true)) == Inspection.End.CUT || goesOn.get();
     }
 
     public LogPosition end() {

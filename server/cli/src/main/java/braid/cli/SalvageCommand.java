@@ -75,6 +75,7 @@ final class SalvageCommand extends BraidCommand {
             } else {
                 export(found, table);
             }
+            LeftOutFolder.requireWholeJournal(disk);
         }
         return 0;
     }
@@ -96,7 +97,7 @@ final class SalvageCommand extends BraidCommand {
         }
         if (missing.catalog.stream().anyMatch(line -> line.startsWith("table "))) {
             parts.add(
-                    "A lost table's changes are also in the shards that this folder lacks, until retention passes. Stop a node"
+                    "A lost table's changes are also in the shards that this folder lacks, until you give them up. Stop a node"
                             + " of each such shard for a moment, and salvage the table there by its #id.");
         }
         if (!parts.isEmpty() || missing.uncompared.isEmpty()) {

@@ -1,5 +1,7 @@
 package braid.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import braid.client.BraidClient;
 import braid.model.ClusterSettings;
 import braid.model.Words;
@@ -85,7 +87,10 @@ final class SetCommand extends ClientCommand {
         String unknown = change.uncountedShards().isEmpty()
                 ? ""
                 : " That leaves out " + Words.shards(change.uncountedShards()) + ", which did not answer.";
-        return byAge + bySize + "." + unknown;
+        String lost = change.lostTables().stream()
+                .map(id -> " The changes of the lost table #" + id + " then expire too: see 'braid node salvage'.")
+                .collect(joining());
+        return byAge + bySize + "." + unknown + lost;
     }
 
     static String oneLine(ClusterSettings settings) {

@@ -1,0 +1,69 @@
+package braid.shard;
+
+import static java.util.Objects.requireNonNullElse;
+
+import braid.catalog.Catalog;
+import braid.catalog.Kind;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.partition.PartitionLogs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Tables that a recovered catalog has lost, while shards still have their changes. No reader can ask for those, so such a shard
+ * trims nothing until an operator has given them up.
+ */
+public final class LostTables {
+    /** There is one, named by the empty string, once an operator has given up a table. */
+    public static final Kind<GivenUp> GIVEN_UP = new Kind<>("given-up/", GivenUp.class);
+
+    /** The ids of lost tables that retention may remove. */
+    public record GivenUp(List<Integer> tables) {
+        public static GivenUp in(Catalog catalog) {
+            return requireNonNullElse(catalog.get(GIVEN_UP, ""), new GivenUp(List.of()));
+        }
+
+        public GivenUp and(List<Integer> more) {
+            return new GivenUp(
+                    Stream.concat(tables.stream(), more.stream()).distinct().toList());
+        }
+    }
+
+    private LostTables() {}
+
+    /** Returns those that hold a shard's trims. A table that is newer than this copy of the catalog may be among them. */
+    public static List<Integer> in(Shard shard, Catalog catalog) {
+        if (catalog.history() == 0) {
+            return List.of();
+        }
+        TreeSet<Integer> known = new TreeSet<>(catalog.tables().keySet());
+        known.addAll(GivenUp.in(catalog).tables);
+        PartitionLogs logs = shard.logs();
+        // This count visits no partition, and is nearly always 0.
+        if (logs.countThrough(allBut(known), logs.lastStamp()).getNow(1L) == 0) {
+            return List.of();
+        }
+        return Arrays.stream(logs.activityAfter(logs.history().trimmedThrough()).partitions())
+                .mapToObj(PartitionIds::table)
+                .filter(table -> !known.contains(table))
+                .distinct()
+                .toList();
+    }
+
+    private static PartitionSet allBut(TreeSet<Integer> tables) {
+        List<PartitionSet> gaps = new ArrayList<>();
+        long from = 0;
+        for (int table : tables) {
+            if (from < PartitionIds.of(table, 0)) {
+                gaps.add(PartitionSet.range(from, PartitionIds.of(table, 0)));
+            }
+            from = PartitionIds.of(table + 1, 0);
+        }
+        gaps.add(PartitionSet.range(from, PartitionIds.END));
+        return PartitionSet.union(gaps);
+    }
+}
