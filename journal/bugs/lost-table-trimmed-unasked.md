@@ -11,7 +11,7 @@ That command then needs `--force`, and gives up just the ids in its preview. The
 
 Checking once, when the retention is confirmed, would miss a shard that is down then.
 
-**Cost.** Such a shard's disks fill until the operator decides, whatever `retention.size` says, and the cluster is not healthy. One more record in the catalog.
+**Cost.** Such a shard's disks fill until the operator decides, whatever `retention.size` says. One more record in the catalog.
 
 **Test.** `LostTablesTest.aLostTablesChangesOutlastTheRetentionUntilAnOperatorGivesThemUp`.
 

@@ -10,6 +10,7 @@ import braid.partition.PartitionLogs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -54,7 +55,7 @@ public final class LostTables {
                 .toList();
     }
 
-    private static PartitionSet allBut(TreeSet<Integer> tables) {
+    private static PartitionSet allBut(SortedSet<Integer> tables) {
         List<PartitionSet> gaps = new ArrayList<>();
         long from = 0;
         for (int table : tables) {

@@ -34,7 +34,9 @@ final class OnlyVoterCheck {
     }
 
     private void check(List<Integer> shards) {
-        if (founders.doubt() == null) {
+        // An operator who names a restore means the folder to be old. Its record may be in a log that has yet to be
+        // applied.
+        if (founders.doubt() == null || catalog.hasNamedRestore()) {
             shards.forEach(this::compare);
         }
         if (!shards.isEmpty()) {

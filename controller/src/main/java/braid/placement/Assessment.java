@@ -117,6 +117,8 @@ public final class Assessment {
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
+        // Programs wait for health, and a lost table keeps none of them from working.
+        boolean healthy = problems.isEmpty();
         List<Integer> lost = census.lostTables(catalog);
         if (!lost.isEmpty()) {
             problems.add(LOST_TABLES + lost.stream().map(id -> "#" + id).collect(joining(", "))
@@ -124,8 +126,7 @@ public final class Assessment {
         }
         boolean available = catalog.charter().formed()
                 && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
-        return new ClusterStatus(
-                catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems, catalog.settings());
+        return new ClusterStatus(catalog.cluster(), available, healthy, nodes, shards, problems, catalog.settings());
     }
 
     private boolean takesWrites(int shard) {
