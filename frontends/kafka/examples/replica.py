@@ -8,6 +8,7 @@ db = sqlite3.connect(file)
 db.executescript("""
     create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
     create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
+    create table if not exists applied (topic, partition, offset, time, primary key (topic, partition));
     create table if not exists noticed (topic primary key);
     create table if not exists snapshots (prefix primary key, started, whole default 0);
     create table if not exists scans (topic primary key, prefix, emptied);
@@ -65,13 +66,15 @@ def apply(topic, key, event, headers):
     else:
         stop_at_nested_arrays(topic, key, event["after"])
         shape = json.dumps([sorted(json.loads(key)), sorted(event["after"])])
-        if op == "r" and lsn != snapshot:  # A new snapshot brings all the rows that there are.
+        if op == "r" and (lsn, run) != (snapshot, last_run):  # A new snapshot brings all the rows that there are.
             db.execute("delete from rows where topic = ?", (topic,))
             db.execute("update topics set columns = ?, snapshot = ?, begun = ? where topic = ?", (shape, lsn, event["ts_ms"], topic))
         elif columns is None:
             db.execute("update topics set columns = ? where topic = ?", (shape, topic))
         elif columns != shape:
             sys.exit(f"{topic} had the key and columns {columns}, and now has {shape}. Take a new snapshot.")
+        if op == "r" and db.execute("select 1 from rows where topic = ? and key = ? and row <> ?", (topic, key, json.dumps(event["after"]))).fetchone():
+            stop_at_two_rows(topic, key)
         older = db.execute("select lsn from rows where topic = ? and key = ? and lsn < ?", (topic, key, lsn)).fetchone()
         if op == "c" and older:
             if older[0] != snapshot or "__debezium.oldkey" in headers:
@@ -90,7 +93,7 @@ def stop_at_nested_arrays(topic, key, row):
 
 
 def stop_at_two_rows(topic, key):
-    sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key allows. Take a new snapshot.")
+    sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key or a mere unique index allows. Take a new snapshot.")
 
 
 def stop_at_migration(prefix, logged, message):
@@ -104,7 +107,7 @@ def stop_at_migration(prefix, logged, message):
            "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. Set that",
            "braid.type": "has a column that Debezium cannot follow: an array of interval, money, name, point, refcursor, varbit or xml, "
                          "an int2vector, an oidvector, or a regclass or its like. Give it another type",
-           "braid.inexact": f"has the column {column}, and Debezium sends neither an array's bounds nor the offset of a timetz. "
+           "braid.inexact": f"has the column {column}, and Debezium leaves out an array's bounds, a timetz's offset and a varbit's length. "
                             f"To copy it without them, just add --allow={topic}.{column}. Otherwise give it another type",
            "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
     if kind in why and f"--allow={topic}.{column}" not in sys.argv:
@@ -165,13 +168,25 @@ def stop_as_gone(topic):
 def stop_if_too_late(consumer, partitions):
     """A copy cannot begin from a topic whose oldest records are gone. Offset 0 marks it, until the seek before a new snapshot."""
     columns = dict(db.execute("select topic, columns from topics where emptied = 0 and (columns is null or columns = 'lost')"))
+    ends = {each.topic: [end % 10**7 for end in consumer.get_watermark_offsets(each)] for each in partitions if columns}
+    is_new = not db.execute("select 1 from applied union select 1 from rows").fetchone()
+    unheard = [topic for topic in notifications & set(ends) if is_new and ends[topic][0]]  # One may have told of a migration.
     late = [each for each in consumer.committed(partitions) if each.topic in columns
-            and (columns[each.topic] is None or each.offset == 0) and consumer.get_watermark_offsets(each)[0] % 10**7]
+            and (columns[each.topic] is None or each.offset == 0) and (ends[each.topic][0] or unheard and ends[each.topic][1])]
     if late:
         consumer.commit(offsets=[TopicPartition(each.topic, each.partition, 0) for each in late], asynchronous=False)
         db.executemany("update topics set columns = 'lost' where topic = ?", [(each.topic,) for each in late])
         db.commit()
-        sys.exit(f"Retention has removed the first records of {late[0].topic}. Take a new snapshot.")
+        sys.exit(f"Retention has removed the first records of {late[0].topic if ends[late[0].topic][0] else unheard[0]}. Take a new snapshot.")
+
+
+def is_applied(message):
+    """The group's offsets trail the file, so records can come again. Those of a new cluster have old offsets, but later times."""
+    return db.execute("select 1 from applied where topic = ? and partition = ? and offset >= ? and time >= ?", place_of(message)).fetchone()
+
+
+def place_of(message):
+    return message.topic(), message.partition(), message.offset(), message.timestamp()[1]
 
 
 consumer = Consumer({
@@ -183,6 +198,8 @@ while True:
     for message in messages:
         if message.error():
             raise KafkaException(message.error())
+        if is_applied(message):
+            continue
         if message.topic() in notifications:
             prefix, notice = message.topic().removesuffix(".notifications"), json.loads(message.value())
             if "message" in notice:
@@ -193,7 +210,10 @@ while True:
                 note(prefix, notice)
         elif message.value() is not None:  # A tombstone only repeats the delete before it.
             apply(message.topic(), message.key(), json.loads(message.value()), dict(message.headers() or []))
+        db.execute("insert into applied values (?1, ?2, ?3, ?4) on conflict (topic, partition) do update set offset = ?3, time = max(time, ?4)", place_of(message))
     if messages:
         stop_if_misled()
         db.commit()
-        consumer.commit()
+        # A commit that named no offsets could take those of the next batch, which is not yet in the file.
+        ends = {(message.topic(), message.partition()): message.offset() + 1 for message in messages}
+        consumer.commit(offsets=[TopicPartition(*partition, end) for partition, end in ends.items()])

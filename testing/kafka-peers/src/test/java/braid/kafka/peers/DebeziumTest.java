@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import java.util.function.ToLongFunction;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -36,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock Debezium under stock Kafka Connect, with the files and the program that the manual shows. */
+@Execution(ExecutionMode.CONCURRENT)
 class DebeziumTest extends Peers {
     private static final String ORDERS = "shop.public.orders";
     private static final String VISITS = "shop.public.visits";
@@ -353,7 +358,7 @@ class DebeziumTest extends Peers {
         Program replica = startReplica();
         awaitEqualRows(replica);
         connect.process().destroy();
-        connect.process().waitFor();
+        await("Connect's orderly stop", () -> !connect.process().isAlive());
 
         postgres.execute(signal("blocking", "public.orders", "select * from orders where id <= 3") + LONG_INSERT);
         startConnect(NEVER);
@@ -391,6 +396,98 @@ class DebeziumTest extends Peers {
         }
 
         takeANewSnapshot();
+    }
+
+    @Test
+    void copyLosesNothingIfItIsStoppedOrKilledWhileBehind() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders select generate_series(1, 40000)");
+        startConnect(NEVER);
+        awaitSnapshots(1);
+
+        for (String signal : List.of("INT", "INT", "INT", "INT", "INT", "KILL")) {
+            int wanted = Math.min(40_000, rowsInCopy().size() + 1_500);
+            Program replica = startReplica();
+            await("more rows", () -> rowsInCopy().size() >= wanted);
+            start(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + replica.process().pid()));
+            await("the copy's end", () -> !replica.process().isAlive());
+        }
+
+        awaitEqualRows(startReplica());
+    }
+
+    @Test
+    void copyRevivesNoRowIfItsCommitsAcrossANewSnapshotAreLost() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+        Program replica = startCopying();
+        postgres.execute("insert into orders values (2)");
+        awaitEqualRows(replica);
+        connect.kill();
+        postgres.execute("delete from orders where id = 2");
+        startConnect(NEVER);
+        awaitEqualRows(replica);
+        replica.kill();
+        await("the end of its session", () -> braid.await(braid.groups().show("shop.db")).group().workers().isEmpty());
+
+        moveGroup("shop.db", ORDERS, consumer -> 1L);
+        postgres.execute("insert into orders values (3)");
+
+        awaitEqualRows(startReplica());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'id int, v text unique', null, has two rows", "'id int primary key, bits varbit', B'01', has the column bits"})
+    void copyRefusesRowsOrValuesThatItCannotTellApart(String columns, String value, String error) throws Exception {
+        postgres.execute("create table orders (%s); insert into orders select n, %s from generate_series(1, 2) n".formatted(columns, value));
+        startConnect(NEVER);
+        awaitTable("shop.notifications");
+
+        assertThat(errorOfCopying("orders")).contains(error);
+    }
+
+    @Test
+    void copyThatBeginsAfterTheFirstNotificationsHaveExpiredAsksForANewSnapshot() throws Exception {
+        postgres.execute("create table orders (id int primary key)");
+        startConnect(NEVER);
+        awaitSnapshots(1);
+        expireEverything();
+        postgres.execute("insert into orders values (1)");
+        awaitTable(ORDERS);
+        readUntil(braid.reader(ReadOptions.feed(ORDERS)), "1 c");
+
+        Program late = startReplica();
+        await("the copy's error", () -> !late.process().isAlive());
+        assertThat(late.output()).contains("first records of shop.notifications");
+
+        takeANewSnapshot();
+    }
+
+    @Test
+    void aSecondSnapshotHasACommitThatWaitedForItsStandby() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+        startCopying();
+        awaitSnapshots(1);
+        connect.kill();
+        postgres.execute("alter role postgres set synchronous_commit = local");
+        postgres.execute("alter system set synchronous_standby_names = 'absent'");
+        postgres.query("select pg_reload_conf()");
+        postgres.execute("checkpoint"); // It is the checkpointer that takes that setting up.
+        var commit = new FutureTask<>(() -> {
+            postgres.execute("set synchronous_commit = on; insert into orders values (2)");
+            return true;
+        });
+        new Thread(commit).start();
+        String waiting = " from pg_stat_activity where wait_event = 'SyncRep'";
+        await("the commit's wait", () -> !postgres.query("select pid" + waiting).isEmpty());
+
+        startConnect(NEVER);
+        awaitSnapshots(2);
+        postgres.query("select pg_cancel_backend(pid)" + waiting); // That ends only the wait.
+        assertThat(commit.get()).isTrue();
+        postgres.execute("insert into orders values (3)");
+
+        await("the last row", () -> rowsInCopy().contains("{\"id\": 3}"));
+        List<String> rows = rowsInCopy();
+        expectToFail(() -> assertThat(rows).hasSize(3));
     }
 
     @Test
@@ -671,13 +768,14 @@ class DebeziumTest extends Peers {
 
     private void moveGroup(String group, String topic, String edge) {
         var partition = new TopicPartition(topic, 0);
+        moveGroup(group, topic, consumer -> (edge.equals("latest") ? consumer.endOffsets(List.of(partition)) : consumer.beginningOffsets(List.of(partition))).get(partition));
+    }
+
+    private void moveGroup(String group, String topic, ToLongFunction<KafkaConsumer<String, String>> offset) {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", kafkaServers(), "group.id", group, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            var offsets = edge.equals("latest")
-                    ? consumer.endOffsets(List.of(partition))
-                    : consumer.beginningOffsets(List.of(partition));
-            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offsets.get(partition))));
+            consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset.applyAsLong(consumer))));
         }
     }
 
@@ -706,7 +804,8 @@ class DebeziumTest extends Peers {
     }
 
     private Program startReplicaIn(String file, String... topics) throws IOException {
-        var command = new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), file);
+        // A build that runs in the background ignores Ctrl-C, and its children would too.
+        var command = new ProcessBuilder("env", "--default-signal=INT", PYTHON, example("replica.py").toString(), kafkaServers(), file);
         command.command().addAll(List.of(topics));
         return start(command);
     }
@@ -787,21 +886,20 @@ class DebeziumTest extends Peers {
 
     private void awaitRows(Program replica, String query) throws Exception {
         List<JsonNode> source = parse(postgres.query(query));
+        await("a copy that equals the source", () -> {
+            connect.requireUp();
+            replica.requireUp();
+            return parse(rowsInCopy()).equals(source);
+        });
+    }
+
+    private List<String> rowsInCopy() throws IOException {
         String print = """
                 import sqlite3
                 for row, in sqlite3.connect("shop.db").execute("select row from rows order by json_extract(row, '$.id')"):
                     print(row)""";
-        await("a copy that equals the source", () -> {
-            connect.requireUp();
-            replica.requireUp();
-            Process reader = new ProcessBuilder(PYTHON, "-c", print)
-                    .directory(folder.toFile())
-                    .start();
-            return parse(new String(reader.getInputStream().readAllBytes(), UTF_8)
-                            .lines()
-                            .toList())
-                    .equals(source);
-        });
+        Process reader = new ProcessBuilder(PYTHON, "-c", print).directory(folder.toFile()).start();
+        return new String(reader.getInputStream().readAllBytes(), UTF_8).lines().toList();
     }
 
     private List<JsonNode> parse(List<String> texts) throws IOException {

@@ -2,6 +2,7 @@ package braid.kafka.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,11 @@ class FlinkTest extends Peers {
             SEEN.add(Integer.valueOf(value));
             return value;
         }
+    }
+
+    @BeforeEach
+    void forgetEarlierJobs() {
+        SEEN.clear();
     }
 
     @Test
@@ -71,6 +77,28 @@ class FlinkTest extends Peers {
             int remainder = key;
             assertThat(SEEN.stream().filter(value -> value % 50 == remainder)).isSorted();
         }
+    }
+
+    @Test
+    void aJobThatResumesSkipsNothingInAPartitionThatWasEmpty() throws Exception {
+        braid.await(braid.admin().createTable("orders", 200));
+        braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
+        write(0, 1);
+        JobClient first = start(new Configuration());
+        await("a checkpoint", () -> braid.groups().show("flink").handle((group, none) -> group != null).get());
+        first.cancel().get();
+        first.getJobExecutionResult().exceptionally(cancelled -> null).get();
+        write(1, 2); // Its key is in another stream.
+        expireEverything();
+        write(51, 52);
+
+        JobClient second = start(Configuration.fromMap(Map.of("execution.state-recovery.path", lastCheckpoint(), "restart-strategy.type", "none")));
+        var ended = second.getJobExecutionResult().exceptionally(failed -> null);
+        await("the later change, or an error", () -> SEEN.contains(51) || ended.isDone());
+        var unused = second.cancel();
+        ended.get();
+
+        expectToFail(() -> assertThat(List.copyOf(SEEN)).isNotEqualTo(List.of(0, 51)));
     }
 
     /** Without a checkpoint, the job would start from the beginning. */

@@ -2,6 +2,7 @@ package braid.kafka.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import braid.client.BraidClient;
 import braid.local.ClusterPlan;
@@ -141,6 +142,11 @@ abstract class Peers {
             assertThat(deadline - System.nanoTime()).as("time left for " + what).isPositive();
             Thread.sleep(50);
         }
+    }
+
+    /** Checks the promise that an open bug breaks. That is expected to fail. */
+    static void expectToFail(Runnable promise) {
+        assertThrows(AssertionError.class, promise::run, "The bug seems to be fixed. Remove its line from the README.");
     }
 
     /** Shortens the retention until every shard has trimmed a table that was written last. */
