@@ -133,7 +133,7 @@ public final class CatalogCopy implements Catalog {
         if (cluster() == 0) {
             return HistoryId.UNKNOWN;
         }
-        return hasNamedRestore() ? HistoryId.UNRECORDED : Math.max(branch.id(), HistoryId.UNDRAWN);
+        return hasNamedRestore() ? HistoryId.ofBackup(branch.name()) : Math.max(branch.id(), HistoryId.UNDRAWN);
     }
 
     /** Returns whether this folder would still be of the history with an id after a crash. */
@@ -144,6 +144,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public boolean isHistorySaved() {
         return hasSavedHistory(historyId());
+    }
+
+    /** Returns the addresses of the configured founders. */
+    public List<String> seeds() {
+        return seeds;
     }
 
     public Schema.Folder folder() {

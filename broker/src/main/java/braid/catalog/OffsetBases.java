@@ -1,11 +1,14 @@
 package braid.catalog;
 
+import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 
 import braid.catalog.Catalog.Recovery;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -88,9 +91,18 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
             return 0;
         }
         boolean followsNumberedEras = used.count() > 0 || all.stream().anyMatch(recovery -> recovery.jump() == 0);
-        long jumps = all.stream().mapToLong(Recovery::jump).distinct().sum();
+        long jumps = all.stream().mapToLong(OffsetBases::headStartBy).distinct().sum();
         // Half a step keeps clear of the beginnings of numbered eras.
         return used.drops() * LEAST_JUMP + jumps % MAX_HEAD_START + (followsNumberedEras ? LEAST_JUMP * 3 / 2 : 0);
+    }
+
+    /** An earlier release can restore a backup after this one has run, so its records must tell histories apart too. */
+    private static long headStartBy(Recovery recovery) {
+        if (recovery.jump() != 0) {
+            return recovery.jump();
+        }
+        long checksum = Records.encode(Recovery.class, recovery).checksum();
+        return LEAST_JUMP + Math.floorMod(checksum, (JUMP_LIMIT - LEAST_JUMP) / SHIFT_STEP) * SHIFT_STEP;
     }
 
     /** Returns the jump of the last recovery that has one, or 0. */

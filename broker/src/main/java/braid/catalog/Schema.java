@@ -113,9 +113,11 @@ public final class Schema {
             return folders.contains(folder) && formerName().equals(nameOfFolder);
         }
 
-        /** Returns whether a folder's node began the present history on another one. */
-        public boolean beganWithout(Folder folder) {
-            return folders.stream().anyMatch(own -> own.node == folder.node && own.mark != folder.mark);
+        /** Returns whether a named backup may join late: it is of the history before, and its node has not begun on another folder. */
+        public boolean awaits(Folder folder, long historyId) {
+            return names.size() > 1
+                    && historyId == HistoryId.ofBackup(names.get(names.size() - 2))
+                    && folders.stream().noneMatch(own -> own.node == folder.node && own.mark != folder.mark);
         }
 
         public Branch next() {

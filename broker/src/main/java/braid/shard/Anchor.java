@@ -69,6 +69,7 @@ public final class Anchor {
     /** Takes an operator's word that a folder has gone back to a backup, from which a new history begins. Blocks. */
     public static void nameRestore(Disk disk, String history) throws IOException {
         HistoryName.requireNew(disk, history);
+        requireNoNewerFiles(disk);
         try {
             markRestored(disk);
         } catch (Disk.FullException full) {
@@ -92,6 +93,19 @@ public final class Anchor {
         long[] record = readRecord(disk);
         if (!replace(disk, record == null ? 1 : record[0] + 1, true)) {
             throw noRoom();
+        }
+    }
+
+    /** The newest journal files would be replayed, whatever lies beside them. A crash leaves only the next empty file. */
+    private static void requireNoNewerFiles(Disk disk) throws IOException {
+        long[] record = RECORD.read(disk);
+        if (record != null
+                && disk.list(PREFIX).stream()
+                        .map(name -> name.substring(PREFIX.length()))
+                        .anyMatch(number -> number.matches("\\d{1,18}") && Long.parseLong(number) > record[0] + 1)) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The backup was put over a newer folder, some of whose files are still there. Empty the folder, and put the backup in it again.");
         }
     }
 

@@ -45,6 +45,19 @@ final class OffsetBasesTest {
     }
 
     @Test
+    void eachRestoreByAnEarlierReleaseMovesTheBeginningOfNewFeeds() {
+        Schema.UsedEras unused = new Schema.UsedEras(0, 0);
+        Recovery longAgo = recovery(0, 7 * SHIFT_STEP);
+        long lost = OffsetBases.firstOffsetOf(unused, List.of(longAgo));
+        long once = OffsetBases.firstOffsetOf(unused, List.of(longAgo, recovery(0, 8 * SHIFT_STEP)));
+        long again = OffsetBases.firstOffsetOf(unused, List.of(longAgo, recovery(0, 9 * SHIFT_STEP)));
+
+        assertThat(List.of(once, again))
+                .doesNotHaveDuplicates()
+                .allMatch(first -> first >= lost + LEAST_JUMP && first % SHIFT_STEP == 0);
+    }
+
+    @Test
     void newFeedHasRoomForFiftyJumpsWhateverCameBefore() {
         List<Recovery> all = new ArrayList<>();
         for (int i = 0; i < 300; i++) {

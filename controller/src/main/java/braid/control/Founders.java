@@ -226,11 +226,19 @@ final class Founders {
                 || addresses.contains(Card.of(context.config()).address());
         if (other != null && other.endedHistories().contains(catalog.historyName())) {
             stop(endedFolder(founder, other.history()));
-        } else if (otherHistory != null && catalog.hasNamedRestore()) {
+        } else if (otherHistory != null && catalog.hasNamedRestore() && !isMost(namesakes())) {
             waitIfOutvoted();
         } else if (isMost(foreign.size() - (hasFounder ? ended.size() : 0))) {
             stop(ended.isEmpty() ? foreignFolder() : endedFounders(ended));
         }
+    }
+
+    /** Counts the founders that have refused this folder though they have its name. No record can change that. */
+    private int namesakes() {
+        return (int) parted.entrySet().stream()
+                .filter(each -> foreign.contains(each.getKey())
+                        && each.getValue().history().equals(catalog.historyName()))
+                .count();
     }
 
     private void waitIfOutvoted() {

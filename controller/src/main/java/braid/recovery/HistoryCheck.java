@@ -13,6 +13,8 @@ import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.wire.Bytes;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -27,6 +29,7 @@ public final class HistoryCheck {
     private final int self;
     private final CatalogCopy catalog;
     private final Links links;
+    private final List<Integer> founders;
     private final BiConsumer<Link, Hello> onOther;
     private List<Object> reviewedAs;
 
@@ -35,13 +38,16 @@ public final class HistoryCheck {
         this.self = self;
         this.catalog = catalog;
         this.links = links;
+        this.founders = catalog.seeds().stream()
+                .map(address -> Bytes.utf8(address).checksum())
+                .toList();
         this.onOther = onOther;
         this.reviewedAs = identityOf(catalog);
     }
 
     public void start() {
         links.amendGreetings(
-                hello -> hello.withFolder(catalog.historyId(), catalog.folder().mark()));
+                hello -> hello.withOrigin(catalog.historyId(), catalog.folder().mark(), founders));
         links.admitBy(this::checkClient);
         links.checkGreetings(this::checkNode);
         links.dropIf((link, message) -> message instanceof PeerMessage
@@ -74,16 +80,31 @@ public final class HistoryCheck {
             return;
         }
         if (own.equals(HistoryName.NONE)) {
+            requireSameFounders(link, other);
             catalog.adoptHistory(other.history());
             reviewIfChanged();
         } else if (!isOfThisHistory(other)) {
             onOther.accept(link, other);
             // The other then knows whether this folder is one of its history's, and refuses it if not.
-            boolean mayBeBehind =
-                    own.equals(other.formerHistory()) || (own.equals(other.history()) && catalog.hasNamedRestore());
+            boolean mayBeBehind = own.equals(other.formerHistory())
+                    || (own.equals(other.history())
+                            && catalog.hasNamedRestore()
+                            && HistoryId.isRecorded(other.historyId()));
             if (!mayBeBehind) {
                 throw parted("node " + other.node(), other.history());
             }
+        }
+    }
+
+    /** A rehearsed restore keeps calling the live address of a node that it lacks. */
+    private void requireSameFounders(Link link, Hello other) {
+        if (!link.isDialled()
+                && !other.history().equals(HistoryName.FIRST)
+                && Collections.disjoint(founders, other.founders())) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %d is empty, and shares no address in 'cluster.founders' with node %d."
+                            .formatted(self, other.node()));
         }
     }
 
@@ -99,8 +120,7 @@ public final class HistoryCheck {
         return id == other.historyId()
                 || id == HistoryId.UNKNOWN
                 || other.historyId() == HistoryId.UNKNOWN
-                || (other.historyId() == HistoryId.UNRECORDED
-                        && !catalog.branch().beganWithout(folder));
+                || catalog.branch().awaits(folder, other.historyId());
     }
 
     private BraidException parted(String other, String itsHistory) {

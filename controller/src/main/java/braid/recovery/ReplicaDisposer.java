@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ public final class ReplicaDisposer {
     private final Map<Integer, Long> overruled = new HashMap<>();
 
     private final long startedMicros;
+    private @Nullable BraidException joinRefusal;
     private boolean stopping;
     private boolean asking;
     private boolean freeing;
@@ -105,6 +107,7 @@ public final class ReplicaDisposer {
 
     /** Stops a node that may not join. One that was removed first compares its left-out replicas, or they could never be salvaged. */
     public void stopAsRefused(BraidException refusal) {
+        joinRefusal = refusal;
         var unused = catalog.refresh()
                 .thenCompose(fresh -> {
                     List<Integer> due =
@@ -275,12 +278,7 @@ public final class ReplicaDisposer {
         List<Comparison> toKeep = compared.stream()
                 .filter(each -> each.isLacking() && !consent.covers(each, lastRecovery()))
                 .toList();
-        List<ReplicaStatus> uncompared = replicas.statuses().stream()
-                .filter(replica -> isLeftOut(replica)
-                        || isBeingGivenUp(catalog, context.self(), replica)
-                        || hasYetToHearOfItsEra(replica))
-                .filter(replica -> compared.stream().noneMatch(each -> each.shard() == replica.shard()))
-                .toList();
+        List<ReplicaStatus> uncompared = uncompared(compared);
         boolean keepsAll =
                 !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
         List<Comparison> toDiscard = found.stream()
@@ -299,7 +297,20 @@ public final class ReplicaDisposer {
         }
     }
 
-    /** Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. */
+    private List<ReplicaStatus> uncompared(List<Comparison> compared) {
+        return replicas.statuses().stream()
+                .filter(replica -> isLeftOut(replica)
+                        || isBeingGivenUp(catalog, context.self(), replica)
+                        || hasYetToHearOfItsEra(replica))
+                .filter(replica -> compared.stream()
+                        .noneMatch(each -> each.shard() == replica.shard() && each.term() == presentTerm(each.shard())))
+                .toList();
+    }
+
+    /**
+     * Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. A salvage holds the
+     * comparisons against the last copy of the catalog, so the node runs on if that has come to leave out more in the meantime.
+     */
     private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
         stopping = true;
         BraidException why = conflict(lacking, census);
@@ -313,7 +324,24 @@ public final class ReplicaDisposer {
                 why.code(),
                 why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
         var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, both, false)
-                .thenRun(() -> context.loop().fail(saved.getNow(false) ? why : unsaved));
+                .thenRun(() -> {
+                    if (!saved.getNow(false)) {
+                        context.loop().fail(unsaved);
+                    } else if (uncompared(compared).isEmpty()) {
+                        context.loop().fail(why);
+                    } else {
+                        cancelStop();
+                    }
+                });
+    }
+
+    /** The operator has not seen the comparisons that were just saved, so no consent may cover them. */
+    private void cancelStop() {
+        stopping = false;
+        var unused = consent.askFor(List.copyOf(consent.shown()));
+        if (joinRefusal != null) {
+            stopAsRefused(joinRefusal);
+        }
     }
 
     private int lastRecovery() {

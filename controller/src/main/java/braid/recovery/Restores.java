@@ -146,17 +146,22 @@ public final class Restores {
     }
 
     private CompletableFuture<Restored> announce(RecordRestore request, List<LastStart> starts) {
+        long dueFrom = Collections.min(keptBy(starts, true));
+        long kept = dueFrom != Recovery.SPARED
+                ? dueFrom
+                : catalog.recoveries().stream()
+                        .filter(Recovery::isRestore)
+                        .mapToLong(Recovery::stamp)
+                        .reduce(Stamps.NONE, (earlier, later) -> later);
         boolean isDue = !request.preview()
                 && !isRecorded(request.ticket())
-                && (catalog.hasNamedRestore() || Collections.min(keptBy(starts, true)) != Recovery.SPARED);
+                && (catalog.hasNamedRestore() || dueFrom != Recovery.SPARED);
         CompletableFuture<List<Folder>> marked =
                 isDue ? marks.collect(STRAGGLER_MICROS) : CompletableFuture.completedFuture(List.of());
         return marked.thenCompose(running -> askAll().thenCompose(latest -> editor.decide(draft -> {
             if (isDue && !isRecorded(request.ticket())) {
                 record(draft, latest, running, true, request.ticket());
             }
-            long kept =
-                    starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow();
             return new Restored(kept, catalog.dates().millisOf(kept));
         })));
     }

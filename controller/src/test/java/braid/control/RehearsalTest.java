@@ -64,6 +64,21 @@ class RehearsalTest {
         assertThat(live.readAll("orders")).containsExactlyInAnyOrderElementsOf(real);
     }
 
+    @Test
+    void anEmptyLiveFounderDoesNotJoinTheRehearsal() {
+        start(0, 1);
+        live.kill(0, 1);
+        live.wipe(2);
+        live.start(2);
+        live.runFor(8_000);
+        assertThat(live.copy(2).cluster()).isZero();
+
+        IntStream.of(0, 1).forEach(live::start);
+        live.awaitReady();
+        assertThat(live.refusals).isEmpty();
+        assertThat(live.readAll("orders")).containsExactlyInAnyOrderElementsOf(real);
+    }
+
     private void start(int... nodes) {
         for (int node : nodes) {
             live.start(live.world.host("drill" + node), live.config(node, FOUNDERS.get(node), FOUNDERS));

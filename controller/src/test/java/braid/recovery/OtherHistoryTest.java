@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.testing.SimDisk;
+import braid.wire.Bytes;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 and 1 are backed up while node 2 is absent, so they can go on without it. It returns on a folder of another history. */
 class OtherHistoryTest {
@@ -70,6 +76,38 @@ class OtherHistoryTest {
         start(2, 0, 1);
 
         assertOnlyNodeTwoHasStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewNameDoesNotJoinBackupsOfTwoHistories(boolean startsLate) {
+        runOn();
+        restore(0, 1);
+        start(0, 1);
+        kept.addAll(cluster.write("orders", "new", 50));
+        cluster.kill(0, 1);
+        cluster.nameRestore("friday", 0, 1, 2);
+        if (startsLate) {
+            start(0, 1);
+            start(2);
+        } else {
+            start(0, 1, 2);
+        }
+
+        assertOnlyNodeTwoHasStopped();
+    }
+
+    @Test
+    void aBackupThatWasPutOverANewerFolderGetsNoName() throws IOException {
+        cluster.host(0).restart();
+        Map<String, Bytes> files = new TreeMap<>();
+        cluster.host(0).disk().list("").forEach(name -> files.put(name, cluster.readFile(0, name)));
+        runOn();
+        runOn();
+        cluster.host(0).restart();
+        files.forEach((name, content) -> cluster.writeFile(0, name, content));
+
+        assertThatThrownBy(() -> cluster.nameRestore("monday", 0)).hasMessageContaining("Empty the folder");
     }
 
     @Test

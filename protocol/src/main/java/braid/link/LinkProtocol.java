@@ -31,6 +31,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param endedHistories the names of the last histories that recorded restores have ended on the way to the sender's
      * @param historyId tells histories of one name apart
      * @param folderMark tells the sender's data folder from its others
+     * @param founders checksums of the addresses in the sender's {@code cluster.founders}
      */
     @Tag(1)
     public record Hello(
@@ -47,10 +48,26 @@ public final class LinkProtocol implements Vocabulary.Protocol {
             String formerHistory,
             List<String> endedHistories,
             long historyId,
-            long folderMark)
+            long folderMark,
+            List<Integer> founders)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0, "", "", List.of(), 0, 0);
+            this(
+                    version,
+                    oldestVersion,
+                    cluster,
+                    node,
+                    token,
+                    0,
+                    ANY_NODE,
+                    List.of(),
+                    0,
+                    "",
+                    "",
+                    List.of(),
+                    0,
+                    0,
+                    List.of());
         }
 
         public static Hello ofNode(
@@ -76,7 +93,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     formerHistory,
                     endedHistories,
                     0,
-                    0);
+                    0,
+                    List.of());
         }
 
         /** Returns the greeting of a client that wants only a node of the same history as another. */
@@ -95,22 +113,23 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     "",
                     List.of(),
                     guide.historyId,
-                    0);
+                    0,
+                    List.of());
         }
 
         public static Hello of(long cluster, int node, String token) {
             return new Hello(VERSION, OLDEST_VERSION, cluster, node, token);
         }
 
-        public Hello withFolder(long id, long mark) {
-            return with(to, id, mark);
+        public Hello withOrigin(long id, long mark, List<Integer> seeds) {
+            return with(to, id, mark, seeds);
         }
 
         Hello addressedTo(int receiver) {
-            return with(receiver, historyId, folderMark);
+            return with(receiver, historyId, folderMark, founders);
         }
 
-        private Hello with(int receiver, long id, long mark) {
+        private Hello with(int receiver, long id, long mark, List<Integer> seeds) {
             return new Hello(
                     version,
                     oldestVersion,
@@ -125,7 +144,8 @@ public final class LinkProtocol implements Vocabulary.Protocol {
                     formerHistory,
                     endedHistories,
                     id,
-                    mark);
+                    mark,
+                    seeds);
         }
 
         /** Returns whether both name the same cluster and history. */

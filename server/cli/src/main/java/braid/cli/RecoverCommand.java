@@ -94,7 +94,7 @@ final class RecoverCommand extends ClientCommand {
         String keptUntil = outcome.time().toString();
         output().print(
                         new Restore(force, keptUntil),
-                        "When all nodes last started, their logs ended at %s. Kafka consumers that were further, and HTTP writers and workers from before, %s an error.%s"
+                        "When all nodes last started, the shortest log ended at %s. Kafka consumers that were beyond the end of a log, and HTTP writers and workers from before, %s an error.%s"
                                 .formatted(
                                         keptUntil,
                                         force ? "now get" : "would get",

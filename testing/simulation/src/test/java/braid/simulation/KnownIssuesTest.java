@@ -11,11 +11,13 @@ import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
@@ -41,6 +43,22 @@ class KnownIssuesTest extends Story {
         pass(1);
 
         assertThat(readToEnd(reader(1).after(cursor)).failure()).as(SYMPTOM).isNull();
+    }
+
+    @ExpectedToFail
+    void anOffsetFromAfterASnapshotIsRefusedThoughNobodyNamesTheRollback() {
+        start(3, 2, 20, 1);
+        List<SimDisk.Image> snapshot = backUp();
+        world.await(cluster.client(cluster.newHost("before")).writer().put("orders", "key", "lost"));
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(snapshot.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        world.await(cluster.client(cluster.newHost("after")).writer().put("orders", "key", "new"));
+
+        var claimed = cluster.operator.call(new ClaimOffset(changes.id(), 0, 1, 1, -1));
+        await(claimed::isDone);
+        assertThat(claimed).as(SYMPTOM).isCompletedExceptionally();
     }
 
     @ExpectedToFail
