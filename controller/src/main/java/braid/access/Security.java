@@ -12,7 +12,7 @@ import braid.model.Token;
 public record Security(Token first, Token frontends) {
     public static Security of(String firstHash, String frontendsHash) {
         return new Security(
-                Token.forEverything("first", firstHash, Level.ADMIN),
+                Token.forEverything(Token.FIRST, firstHash, Level.ADMIN),
                 Token.forEverything("(doors)", frontendsHash, Level.READ));
     }
 }

@@ -46,8 +46,12 @@ final class LeftOutCatalog {
         Stream<String> tokens = all(own, Schema.TOKEN, shared)
                 .filter(token -> !token.revoked() && !present.containsKey(Schema.TOKEN.key(token.hash())))
                 .map(token -> "token " + token.name());
-        Stream<String> revocations = all(present, Schema.TOKEN, Stamps.NONE)
-                .filter(token -> !token.revoked() && wasRevokedHere(token))
+        Stream<Token> first = all(own, Schema.TOKEN, Stamps.NONE)
+                .filter(token ->
+                        token.name().equals(Token.FIRST) && !present.containsKey(Schema.TOKEN.key(token.hash())));
+        Stream<String> revocations = Stream.concat(
+                        first, all(present, Schema.TOKEN, Stamps.NONE).filter(token -> !token.revoked()))
+                .filter(this::wasRevokedHere)
                 .map(token -> "revocation of token " + token.name());
         List<String> inForce = settingsIn(present, Stamps.NONE).toList();
         Stream<String> settings =

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A catalog that may have lost a revocation serves no token until an operator vouches for it. */
 final class SuspendedTokensTest {
@@ -153,8 +153,8 @@ final class SuspendedTokensTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 11})
-    void nodesThatTookARevocationBesideARecoveryStopHoweverLongAgo(int minutes) throws IOException {
+    @CsvSource({"leaver, 0", "leaver, 11", "first, 0", "first, 11"})
+    void nodesThatTookARevocationBesideARecoveryStopHoweverLongAgo(String token, int minutes) throws IOException {
         kill(0);
         world.runFor(Duration.ofSeconds(11));
         kill(1, 2);
@@ -164,7 +164,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        world.await(connect(first).tokens().revoke("leaver"));
+        world.await(connect(stayer).tokens().revoke(token));
         world.runFor(Duration.ofMinutes(minutes));
         List<Throwable> stops = new ArrayList<>();
         IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
@@ -175,7 +175,7 @@ final class SuspendedTokensTest {
         assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("changes of the catalog"));
         host(1).restart();
         assertThat(new LeftOutFolder(host(1).disk(), shard -> true).missingRecords())
-                .containsExactly("revocation of token leaver");
+                .containsExactly("revocation of token " + token);
     }
 
     @Test

@@ -15,6 +15,9 @@ import java.util.List;
  * @param hash of the secret, which only the token's holder has
  */
 public record Token(String name, String owner, String hash, List<Right> rights, boolean revoked) {
+    /** The name of the token in the nodes' own files. The catalog has no record of it until it is revoked. */
+    public static final String FIRST = "first";
+
     /** Returns a token that is its own owner, with one right on every table and feed. */
     public static Token forEverything(String name, String hash, Level level) {
         return new Token(name, name, hash, List.of(new Right(level, Right.EVERY_NAME)), false);
