@@ -1,19 +1,20 @@
 package braid.retention;
 
 import braid.history.History;
-import braid.history.StoredFile;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.retention.RetentionProtocol.Age;
 import braid.retention.RetentionProtocol.FindOldFiles;
+import braid.retention.RetentionProtocol.ReadFileAge;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.wire.Message;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
@@ -35,8 +36,13 @@ public final class ReplicaAges {
         context.dispatcher()
                 .serve(
                         FindOldFiles.class,
-                        (link, find) -> CompletableFuture.completedFuture(
-                                new Stamped(olderThan(find.millis(), histories.apply(find.shard())))));
+                        (link, find) -> CompletableFuture.completedFuture(new Stamped(
+                                ClosedEnds.NONE.olderThan(find.millis(), 0, histories.apply(find.shard())))));
+        context.dispatcher()
+                .serve(
+                        ReadFileAge.class,
+                        (link, read) ->
+                                CompletableFuture.completedFuture(ageIn(histories.apply(read.shard()), read.stamp())));
     }
 
     /** Gives the end of the last file that was ended so long ago, or 0. */
@@ -44,41 +50,40 @@ public final class ReplicaAges {
         return highest(context, shard, new FindOldFiles(shard, millis), Stamped::stamp);
     }
 
-    /** Returns the same for one replica. */
-    static long olderThan(long millis, History history) {
-        long through = 0;
-        for (StoredFile file : history.endedFiles()) {
-            if (file.isEnded()) {
-                if (history.clock().millis() - file.endedAtMillis() < millis) {
-                    break;
-                }
-                through = file.end();
-            }
-        }
-        return through;
+    /** Gives the age of the first file that reaches a stamp, or 0. */
+    static CompletableFuture<Long> ageOfFileWith(long stamp, NodeContext context, int shard) {
+        return highest(context, shard, new ReadFileAge(shard, stamp), Age::millis);
+    }
+
+    private static Age ageIn(History history, long stamp) {
+        return new Age(history.endedFiles().stream()
+                .filter(file -> file.end() >= stamp)
+                .mapToLong(file -> history.clock().millis() - file.endedAtMillis())
+                .findFirst()
+                .orElse(0));
     }
 
     /** A trim needs a majority, and so one of any majority that answers here. */
     private static <R extends Message> CompletableFuture<Long> highest(
             NodeContext context, int shard, Request<R> question, ToLongFunction<R> figure) {
         List<Integer> replicas = context.catalog().replicasOf(shard);
-        return Futures.all(replicas.stream()
-                        .map(node -> Futures.within(
-                                context.loop(),
-                                PATIENCE_MICROS,
-                                context.peers()
-                                        .call(node, question)
-                                        .thenApply(answer -> OptionalLong.of(figure.applyAsLong(answer))),
-                                OptionalLong.empty()))
-                        .toList())
-                .thenApply(answers -> {
-                    var heard =
-                            answers.stream().flatMapToLong(OptionalLong::stream).summaryStatistics();
-                    if (heard.getCount() * 2 <= replicas.size()) {
-                        throw new BraidException(
-                                ErrorCode.UNAVAILABLE, "Too few replicas of shard " + shard + " answer.");
-                    }
-                    return heard.getMax();
-                });
+        CompletableFuture<Long> ofMajority = new CompletableFuture<>();
+        LongSummaryStatistics heard = new LongSummaryStatistics();
+        for (int node : replicas) {
+            Futures.whenDone(
+                    context.loop(),
+                    context.peers().call(node, question),
+                    answer -> {
+                        heard.accept(Math.max(0, figure.applyAsLong(answer)));
+                        if (heard.getCount() * 2 > replicas.size()) {
+                            ofMajority.complete(heard.getMax());
+                        }
+                    },
+                    silent -> {});
+        }
+        return Futures.within(context.loop(), PATIENCE_MICROS, ofMajority, -1L)
+                .thenCompose(most -> most >= 0
+                        ? CompletableFuture.completedFuture(most)
+                        : Futures.refused(ErrorCode.UNAVAILABLE, "Too few replicas of shard " + shard + " answer."));
     }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.
  *
  * <p>Neither stamps nor wall clocks say anything sure of age. So a replica measures a file's age on its node's {@link
- * braid.history.RunningClock}, from when it saw the file end, and the leader goes by the majority. Nothing is trimmed, or
+ * braid.history.RunningClock}, from when it saw the file end or {@linkplain ClosedEnds the others closed it}, and the leader goes by the majority. Nothing is trimmed, or
  * passed over, until the {@link SettingsCheck} has confirmed the settings that call for it.
  *
  * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
@@ -64,6 +64,7 @@ public final class Retention {
         this.shards = shards;
         this.settingsCheck = new SettingsCheck(context, shards);
         ReplicaAges.serve(context, shards);
+        EndCloser.start(context, shards);
         this.notes = new TrimNotes(context, shards);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
@@ -157,8 +158,13 @@ public final class Retention {
         long lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
         return promised.thenCompose(toBeTrimmed -> earliest(shard, request.partitions(), toBeTrimmed))
                 .thenCompose(through -> remember(shard, request, through).thenApply(noted -> through))
-                .thenApply(through ->
-                        new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
+                .thenApply(through -> {
+                    long old = Math.max(lapsed, ledger.lapsedThrough(shard));
+                    return new GivenUp(
+                            through,
+                            Math.min(through, old),
+                            ClosedEnds.of(shard).silentAt(old));
+                });
     }
 
     /** A reader of which nothing is logged is taken to know the present start. */
@@ -239,14 +245,15 @@ public final class Retention {
         boolean tooLarge = settings.limitsSize()
                 && history.openFileBytes() > settings.retentionBytes() / shardCount / FILES_PER_RETENTION;
         long retention = settings.retentionMillis();
+        ClosedEnds ends = ClosedEnds.of(shard);
         return new Wish(
                 shard.id(),
-                ReplicaAges.olderThan(retention + retention / GRACES_PER_RETENTION, history),
+                ends.olderThan(retention, retention / GRACES_PER_RETENTION, history),
                 excessThrough,
                 excessSoonThrough,
                 tooLarge,
                 history.latest().openStart(),
-                ReplicaAges.olderThan(retention, history),
+                Math.min(ends.through(), ends.olderThan(retention, 0, history)),
                 settings);
     }
 

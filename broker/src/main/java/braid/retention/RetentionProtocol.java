@@ -9,6 +9,7 @@ import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117 and 620 to 629. */
@@ -38,6 +39,25 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     @Tag(620)
     public record FindOldFiles(int shard, long millis) implements Request<Stamped> {}
 
+    /** Asks a replica how long ago its first file ended that reaches a stamp. The answer is 0 if none has. */
+    @Tag(621)
+    public record ReadFileAge(int shard, long stamp) implements Request<Age> {}
+
+    @Tag(622)
+    public record Age(long millis) implements Message {}
+
+    /** Asks the catalog's leader to see that every shard has closed more than a stamp, which must come from a shard. */
+    @Tag(623)
+    public record CloseAllPast(long stamp) implements ToShard<Silent> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
+    @Tag(624)
+    public record Silent(List<Integer> shards) implements Message {}
+
     /** Asks a node for the settings in the file that it runs with. */
     @Tag(116)
     public record ReadFile() implements Request<Configured> {}
@@ -53,7 +73,7 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
      * @param excessSoonThrough the same for the end of a head start, if writes go on as they have
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file
-     * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace
+     * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace, and only those in its {@link ClosedEnds}
      * @param settings those by which the replica worked this out
      */
     @Tag(104)
@@ -68,7 +88,7 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
             ClusterSettings settings)
             implements Message {
         boolean isEmpty() {
-            return lapsedThrough == 0 && excessThrough == 0 && excessSoonThrough == 0 && !endFile;
+            return oldThrough == 0 && lapsedThrough == 0 && excessThrough == 0 && excessSoonThrough == 0 && !endFile;
         }
     }
 }

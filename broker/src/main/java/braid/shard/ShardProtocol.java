@@ -113,9 +113,13 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     public record GivenEarliest(int shard, PartitionSet partitions, long reader, long sinceStamp, boolean isExact)
             implements ToShard<Stamped> {}
 
-    /** Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size. */
+    /**
+     * Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size.
+     *
+     * @param silent the only shards that may have younger changes up to {@code lapsed}
+     */
     @Tag(381)
-    public record GivenUp(long through, long lapsed) implements Message {}
+    public record GivenUp(long through, long lapsed, List<Integer> silent) implements Message {}
 
     /**
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.

@@ -178,16 +178,14 @@ final class Offsets {
                         }))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)))
                 .thenCompose(first -> {
-                    long lapsed = given.values().stream()
+                    IntToLongFunction gone = shard -> given.values().stream()
+                            .filter(other -> !other.silent().contains(shard))
                             .mapToLong(GivenUp::lapsed)
-                            .max()
-                            .orElse(Stamps.NONE);
-                    return lapsed == first.stamp
+                            .reduce(requireNonNull(given.get(shard)).through(), Math::max);
+                    return given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
                             ? completedFuture(first)
-                            : countAt(shard -> Math.max(
-                                            lapsed,
-                                            requireNonNull(given.get(shard)).through()))
-                                    .thenApply(gone -> new Point(first.changes, first.stamp, first.changes - gone));
+                            : countAt(gone)
+                                    .thenApply(old -> new Point(first.changes, first.stamp, first.changes - old));
                 });
     }
 

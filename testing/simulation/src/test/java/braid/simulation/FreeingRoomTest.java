@@ -193,6 +193,9 @@ class FreeingRoomTest extends Story {
     private void fillWithHistory(SimNode node) {
         node.host.disk().fill(1_000_000);
         writeMegabytes(4);
+        // The last write that fits can leave a few kilobytes, which with these small windows do not count as full.
+        assertThat(node.host.disk().freeBytes()).isLessThan(20_000);
+        node.host.disk().fill(0);
         pass(2);
         assertThat(node.node().shards().replicas().isDiskFull()).isTrue();
     }

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards are trimmed to different stamps, and the earliest change of each is still read. */
 class UnevenTrimsTest extends Story {
@@ -42,6 +44,62 @@ class UnevenTrimsTest extends Story {
         assertThat(earliestOffset().beginning())
                 .as("only the trimmed change lies before it")
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKafkaConsumerIsRefusedIfAShardThatWasOutOfReachHasSavedBelowThem(boolean allRestart) {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(40)), SMALL), 20, 1);
+        List<SimNode> fast = cluster.replicasOf(0);
+        List<SimNode> others = cluster.replicasOf(1);
+        others.forEach(node -> fast.forEach(other -> network.cut(node.name(), other.name())));
+        fast.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+        pass(3);
+        save(keyIn(0));
+        pass(50);
+        Write young = save(keyIn(1));
+        assertThat(young.position().stamp()).isLessThan(trimmedThroughIn(0));
+        network.heal();
+        if (allRestart) {
+            cluster.nodes.forEach(SimNode::restart);
+        }
+        awaitHealth();
+
+        assertThat(earliestOffset().stranded()).isEqualTo(1);
+    }
+
+    @Test
+    void aShorterRetentionHidesNothingThatASlowLeaderHasJustSaved() {
+        start(3, 2, 20, 1);
+        assertThat(leaderOf(0)).isNotSameAs(leaderOf(1));
+        leaderOf(0).setClockOffset(Duration.ofMinutes(-5));
+        flood();
+        pass(40);
+        List<Write> young = save(5, i -> keyIn(0));
+        keep(Duration.ofSeconds(40), 0);
+        await(() -> trimmedThroughIn(1) > 0);
+
+        assertThat(earliestOffset().stranded()).isZero();
+        assertThat(earliestOffset().stamp()).isLessThan(young.get(0).position().stamp());
+    }
+
+    @Test
+    void aShortOutageAtTheEndOfAFileRefusesNoKafkaConsumerLater() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(320)), SMALL), 20, 1);
+        save(keyIn(0));
+        pass(30);
+        save(keyIn(1));
+        save(keyIn(0));
+        List<SimNode> away = cluster.replicasOf(1);
+        away.forEach(node -> node.host.kill());
+        pass(20);
+        away.forEach(SimNode::restart);
+        pass(300);
+
+        while (trimmedThroughIn(1) == 0) {
+            assertThat(earliestOffset().stranded()).isZero();
+            pass(3);
+        }
     }
 
     @Test
