@@ -18,7 +18,7 @@ For a silent shard only its own old files count. Kept changes that no record cov
 
 **Costs.**
 
-- Each ended file takes a round to all shards, shared with other files, and an entry in its own. The periodic round is gone.
+- Each ended file takes a round to all shards, shared with other files, and an entry in its own. The periodic round (`StampSync`) still runs, though this rule does not need it.
 - A file passes retention up to half a second later. If a shard is silent, the leader waits for it for a sixteenth of the retention, and the file stays that much longer.
 - After a longer outage, Kafka's `earliest` is refused for a while, one retention later, in partitions that span both the silent shards and others. That lasts until a later file passes retention.
 - Files from before the upgrade are taken as closed, as their release took them.
