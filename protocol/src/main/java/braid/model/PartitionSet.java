@@ -55,8 +55,23 @@ public record PartitionSet(long[] bounds) {
     }
 
     public boolean contains(long id) {
+        return (boundsThrough(id) & 1) == 1;
+    }
+
+    /** Returns whether it has any id from one to another, both included. */
+    public boolean meets(long lowest, long highest) {
+        return contains(lowest) || boundAfter(lowest) <= highest;
+    }
+
+    /** Returns the next id at which a range begins or ends, or {@code Long.MAX_VALUE}. */
+    public long boundAfter(long id) {
+        int next = boundsThrough(id);
+        return next < bounds.length ? bounds[next] : Long.MAX_VALUE;
+    }
+
+    private int boundsThrough(long id) {
         int at = Arrays.binarySearch(bounds, id);
-        return ((at >= 0 ? at + 1 : -at - 1) & 1) == 1;
+        return at >= 0 ? at + 1 : -at - 1;
     }
 
     public boolean isEmpty() {

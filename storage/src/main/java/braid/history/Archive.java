@@ -49,7 +49,7 @@ public final class Archive {
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
-            readers.add(new HistoryReader(host.disk(), visits, bytesRead, readAheadBytes / READERS));
+            readers.add(new HistoryReader(host.disk(), visits, bytesRead, readAheadBytes / READERS, host.heapBytes()));
         }
     }
 

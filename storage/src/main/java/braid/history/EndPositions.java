@@ -61,7 +61,7 @@ public final class EndPositions {
                 }
             });
         }
-        Bytes encoded = Bytes.of(merged.out.toArray());
+        Bytes encoded = merged.toBytes();
         top = new Layer(encoded, null);
         return encoded;
     }
@@ -76,27 +76,34 @@ public final class EndPositions {
         return endPositions;
     }
 
-    private static void forEach(Bytes bytes, Sink sink) {
+    /** Passes on all of a stored form, and returns how many they were. */
+    static int forEach(Bytes bytes, Sink sink) {
+        int count = 0;
         long stamp = 0;
         long partition = 0;
-        for (ByteReader in = bytes.reader(); in.hasRemaining(); ) {
+        for (ByteReader in = bytes.reader(); in.hasRemaining(); count++) {
             stamp += in.readVarint();
             partition += in.readSigned();
             sink.accept(stamp, partition, in.readVarint());
         }
+        return count;
     }
 
-    private interface Sink {
+    interface Sink {
         void accept(long stamp, long partition, long sequence);
     }
 
-    private static final class Writer implements Sink {
+    static final class Writer implements Sink {
         final ByteWriter out;
         private long lastStamp;
         private long lastPartition;
 
         Writer(int capacity) {
             out = new ByteWriter(capacity);
+        }
+
+        Bytes toBytes() {
+            return Bytes.of(out.toArray());
         }
 
         @Override

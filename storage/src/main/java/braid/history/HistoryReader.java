@@ -22,6 +22,9 @@ final class HistoryReader {
 
     private static final int INDEX_CACHE_BYTES = 2 << 20;
 
+    /** Headers and summaries grow with the partitions, which only the heap limits. Each of their caches gets this part of it. */
+    private static final int HEAP_SHARE = 64;
+
     private record FileKey(long edition, long start, int openWindows) {}
 
     private record WindowKey(long edition, long end) {}
@@ -43,15 +46,18 @@ final class HistoryReader {
     private final Disk disk;
     private final Visits visits;
     private final LongAdder bytesRead;
-    private final Cache<FileKey, Summary> summaries = new Cache<>(INDEX_CACHE_BYTES);
+    private final Cache<FileKey, Summary> summaries;
+    private final Cache<FileKey, EndIndex> headers;
     private final Cache<RouteKey, Route> routes = new Cache<>(INDEX_CACHE_BYTES);
     private final Cache<WindowKey, Window> windows = new Cache<>(INDEX_CACHE_BYTES);
     private final Cache<ReaderKey, ReadAhead> readAheads;
 
-    HistoryReader(Disk disk, Visits visits, LongAdder bytesRead, long readAheadBytes) {
+    HistoryReader(Disk disk, Visits visits, LongAdder bytesRead, long readAheadBytes, long heapBytes) {
         this.disk = disk;
         this.visits = visits;
         this.bytesRead = bytesRead;
+        this.summaries = new Cache<>(Math.max(INDEX_CACHE_BYTES, heapBytes / HEAP_SHARE));
+        this.headers = new Cache<>(Math.max(INDEX_CACHE_BYTES, heapBytes / HEAP_SHARE));
         this.readAheads = new Cache<>(readAheadBytes);
     }
 
@@ -68,14 +74,12 @@ final class HistoryReader {
 
     /** Returns the stamp of these partitions' last trimmed change, or 0. */
     long earliest(HistoryView historyView, PartitionSet partitions) {
-        List<Position> endPositions = lastTrimmed(historyView, partitions);
-        return endPositions.isEmpty()
-                ? Stamps.NONE
-                : endPositions.get(endPositions.size() - 1).stamp();
+        return endsAt(historyView, historyView.firstStart()).last(partitions).stamp();
     }
 
+    /** Returns the last trimmed change of each of these partitions, in stream order. */
     List<Position> lastTrimmed(HistoryView historyView, PartitionSet partitions) {
-        return endPositionsAt(historyView, historyView.firstStart(), partitions);
+        return EndPositions.decode(storedEndsAt(historyView, historyView.firstStart()), partitions);
     }
 
     /** Passes on some partitions' changes between two stamps in the next window that has any. Returns how far it has come. */
@@ -107,8 +111,7 @@ final class HistoryReader {
         Position at = skipTrimmed(historyView, partitions, Position.endOf(stamp));
         long start = historyView.startBefore(at.stamp());
         Tally tally = new Tally(cuts);
-        endPositionsAt(historyView, start, partitions)
-                .forEach(endPosition -> tally.add(endPosition.partition(), endPosition.sequence()));
+        endsAt(historyView, start).count(partitions, tally);
         if (at.stamp() == start) {
             return tally.sums();
         }
@@ -118,9 +121,7 @@ final class HistoryReader {
         for (int index = 0; index <= last; index++) {
             if ((route.ready >>> index & 1) != 0) {
                 Window window = window(historyView, summary, index);
-                for (WindowDirectory.Entry entry : window.directory().entries()) {
-                    tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
-                }
+                window.directory().entriesOf(partitions, visits).forEach(entry -> tally.add(entry.partition(), entry.changes()));
                 if (index == last) {
                     for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))
                             .pieces()) {
@@ -143,7 +144,7 @@ final class HistoryReader {
         Summary summary = route.windows;
         for (int index = summary.windowAfter(after); index < summary.ends().length; index++) {
             Window window = (route.ready >>> index & 1) == 0 ? null : window(historyView, summary, index);
-            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), moment.millis())) {
+            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), moment.millis(), visits)) {
                 return use(
                                 historyView,
                                 summary.start(),
@@ -197,22 +198,31 @@ final class HistoryReader {
                 || after.completeStamp() >= historyView.firstStart()) {
             return after;
         }
-        List<Position> endPositions = lastTrimmed(historyView, partitions);
-        if (!endPositions.isEmpty() && after.isBefore(endPositions.get(endPositions.size() - 1))) {
-            throw new TrimmedException(after, endPositions.get(endPositions.size() - 1));
+        Position last = endsAt(historyView, historyView.firstStart()).last(partitions);
+        if (last.stamp() != Stamps.NONE && after.isBefore(last)) {
+            throw new TrimmedException(after, last);
         }
         return Position.endOf(historyView.firstStart());
     }
 
-    /** Returns where these partitions' logs ended at the start of a file, in stream order. */
-    private List<Position> endPositionsAt(HistoryView historyView, long start, PartitionSet partitions) {
-        if (start == Stamps.NONE) {
-            return List.of();
+    /** Returns where the logs ended at the start of a file, which no later window changes. */
+    private EndIndex endsAt(HistoryView historyView, long start) {
+        FileKey key = new FileKey(historyView.edition(), start, 0);
+        EndIndex ends = headers.get(key);
+        if (ends == null) {
+            ends = new EndIndex(storedEndsAt(historyView, start), visits);
+            headers.put(key, ends, ends.bytes());
         }
-        Bytes endPositions = historyView.openWindows(start) == 0
+        return ends;
+    }
+
+    private Bytes storedEndsAt(HistoryView historyView, long start) {
+        if (start == Stamps.NONE) {
+            return Bytes.EMPTY;
+        }
+        return historyView.openWindows(start) == 0
                 ? historyView.manifest().endPositions().encode()
                 : use(historyView, start, file -> file.header().endPositions());
-        return EndPositions.decode(endPositions, partitions);
     }
 
     /** Returns the way through the file that holds what follows a stamp. */
@@ -223,8 +233,7 @@ final class HistoryReader {
         Route route = routes.get(key);
         if (route == null) {
             Summary summary = summary(historyView, key.file);
-            visits.countExamined(summary.partitions().length, 0);
-            route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions));
+            route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions, visits));
             routes.put(key, route, route.windows.bytes());
         }
         historyView.checkChain(route.windows, stamp);
@@ -235,6 +244,7 @@ final class HistoryReader {
         Summary summary = summaries.get(key);
         if (summary == null) {
             summary = use(historyView, key.start, file -> historyView.summary(key.start, file));
+            visits.countExamined(summary.partitions().length, 0);
             summaries.put(key, summary, summary.bytes());
         }
         return summary;
@@ -246,6 +256,7 @@ final class HistoryReader {
         if (window == null) {
             window = use(
                     historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
+            window.directory().blocks().forEach(block -> visits.countExamined(block.entries().size(), 0));
             windows.put(key, window, window.directory().bytes());
         }
         return window;

@@ -37,13 +37,13 @@ final class Selection {
     }
 
     boolean needs(Block block) {
-        return block.entries().stream().anyMatch(this::isReady);
+        return block.entriesOf(partitions, visits).stream().anyMatch(this::isReady);
     }
 
     /** Takes what is wanted of a block, which ends at an offset. */
     void take(Block block, Bytes stored, long endOffset) throws IOException {
         int before = pieces.size() + runs.size();
-        block.entries().stream().filter(this::isReady).forEach(entry -> ready.add(entry.partition()));
+        block.entriesOf(partitions, visits).stream().filter(this::isReady).forEach(entry -> ready.add(entry.partition()));
         if (block.codec() == null) {
             takePieces(StoredPiece.decode(stored, endOffset));
         } else {

@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.readiness.Visits;
 import braid.model.PartitionSet;
 import java.util.Arrays;
 import java.util.List;
@@ -51,13 +52,9 @@ record Summary(int shard, long start, long[] ends, long[] offsets, long[] partit
     }
 
     /** Returns a bit for each window that holds any of the wanted partitions. */
-    long windowsOf(PartitionSet wanted) {
-        long windows = 0;
-        for (int i = 0; i < partitions.length; i++) {
-            if ((masks[i] & ~windows) != 0 && wanted.contains(partitions[i])) {
-                windows |= masks[i];
-            }
-        }
-        return windows;
+    long windowsOf(PartitionSet wanted, Visits visits) {
+        long[] windows = {0};
+        SortedIds.select(partitions.length, i -> partitions[i], wanted, visits, i -> windows[0] |= masks[i]);
+        return windows[0];
     }
 }

@@ -23,9 +23,9 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
      * Loads only blocks that the directory says have some. A window without any of the partitions, or a block without news, counts as wasted.
      */
     Selection read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
-        List<Entry> listed = directory.entries();
-        boolean holdsWanted = listed.stream().anyMatch(entry -> partitions.contains(entry.partition()));
-        visits.countExamined(listed.size(), holdsWanted ? 0 : listed.size());
+        if (directory.entriesOf(partitions, visits).findAny().isEmpty()) {
+            visits.countExamined(0, directory.entries().size());
+        }
         Selection selection = new Selection(file, directory.after(), partitions, after, visits);
         List<Block> blocks = directory.blocks();
         long at = blocksOffset;

@@ -1,5 +1,7 @@
 package braid.history;
 
+import java.util.stream.Stream;
+import braid.readiness.Visits;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -44,6 +46,14 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
             List<Entry> entries) {
         int totalBytes() {
             return storedBytes + bodyBytes;
+        }
+
+        List<Entry> entriesOf(PartitionSet wanted, Visits visits) {
+            List<Entry> found = new ArrayList<>();
+            if (!entries.isEmpty() && wanted.meets(entries.get(0).partition, entries.get(entries.size() - 1).partition)) {
+                SortedIds.select(entries.size(), i -> entries.get(i).partition, wanted, visits, i -> found.add(entries.get(i)));
+            }
+            return found;
         }
 
         Block withChecksum(int other) {
@@ -127,16 +137,21 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
         return entries;
     }
 
+    /** Returns those of some partitions. */
+    Stream<Entry> entriesOf(PartitionSet wanted, Visits visits) {
+        return blocks.stream().flatMap(block -> block.entriesOf(wanted, visits).stream());
+    }
+
     long highestTime() {
         return blocks.stream().mapToLong(Block::highestTime).max().orElse(0);
     }
 
     /** Returns whether some partitions have changes after a position, in a table with a time as late as this. */
-    boolean mayReach(PartitionSet partitions, Position position, long millis) {
+    boolean mayReach(PartitionSet partitions, Position position, long millis, Visits visits) {
         return blocks.stream()
                 .filter(block -> block.highestTime >= millis)
-                .flatMap(block -> block.entries.stream())
-                .anyMatch(entry -> entry.changedAfter(position) && partitions.contains(entry.partition));
+                .flatMap(block -> block.entriesOf(partitions, visits).stream())
+                .anyMatch(entry -> entry.changedAfter(position));
     }
 
     int blockBytes() {

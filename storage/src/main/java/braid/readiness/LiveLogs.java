@@ -2,6 +2,8 @@ package braid.readiness;
 
 import static braid.model.Invariants.check;
 
+import java.util.Objects;
+import java.util.Arrays;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -19,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
-    private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
-    private final Map<Integer, TableEnd> tables = new TreeMap<>();
     private final RunBuffer runs = new RunBuffer();
     private final ReadinessSet readiness;
     private final Visits visits;
@@ -37,7 +37,7 @@ public final class LiveLogs {
         this.visits = visits;
         this.readiness = readiness;
         for (Position endPosition : endPositions) {
-            moveEndPosition(logOf(endPosition.partition()), endPosition.stamp(), endPosition.sequence());
+            moveEndPosition(readiness.logOf(endPosition.partition()), endPosition.stamp(), endPosition.sequence());
         }
         forgottenThrough = lastStamp;
     }
@@ -47,7 +47,7 @@ public final class LiveLogs {
         Piece.Builder index = new Piece.Builder(2 * unnumbered.index().length() + 10);
         long first = runs.end();
         for (RunIndex run = unnumbered.runIndex(); run.next(); ) {
-            PartitionLog log = logOf(run.partition());
+            PartitionLog log = readiness.logOf(run.partition());
             index.add(stamp, log.partition, log.lastSequence + 1, run.count(), run.length());
             log.newestRun = runs.add(log, stamp, run.count(), (int) (runs.end() - first));
             moveEndPosition(log, stamp, log.lastSequence + run.count());
@@ -61,8 +61,7 @@ public final class LiveLogs {
     public boolean covers(PartitionSet partitions, Position after) {
         long stamp = after.completeStamp();
         return stamp >= forgottenThrough
-                || !readiness.anyReadyAfter(
-                        newestInTablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
+                || readiness.allReadyAfter(after, partitions, log -> runs.lastDroppedStamp(log) <= stamp);
     }
 
     /** Offers what follows a position that memory {@link #covers}. The partitions that are ready pick the pieces. */
@@ -99,20 +98,16 @@ public final class LiveLogs {
 
     /** Returns the sum of these partitions' sequence numbers at the end of a stamp that memory {@link #covers}. */
     public long countThrough(PartitionSet partitions, long stamp) {
-        long count = countAll(partitions);
-        long first = runs.firstAfter(Position.endOf(stamp));
-        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), partitions)) {
-            count -= runs.changesFrom(first, log);
-        }
-        return count;
+        return countThrough(partitions, stamp, new long[0])[0];
     }
 
-    /** Does the same for the parts between some cuts. It visits every partition that was ever written. */
+    /** Does the same for the parts between some cuts. */
     public long[] countThrough(PartitionSet partitions, long stamp, long[] cuts) {
         Tally tally = new Tally(cuts);
+        readiness.count(partitions, tally);
         long first = runs.firstAfter(Position.endOf(stamp));
-        for (PartitionLog log : readiness.readyAfter(Position.START, partitions)) {
-            tally.add(log.partition, log.lastSequence - runs.changesFrom(first, log));
+        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), partitions)) {
+            tally.add(log.partition, -runs.changesFrom(first, log));
         }
         return tally.sums();
     }
@@ -146,14 +141,14 @@ public final class LiveLogs {
         return (runs.end() - runs.firstAfter(Position.endOf(stamp))) * RunBuffer.RUN_BYTES;
     }
 
-    /** Returns where the logs end that have changed after a stamp, in stream order. */
+    /** Returns where the logs end that have changed after a stamp, in stream order. Memory must have their last runs. */
     public List<Position> endPositionsAfter(long stamp) {
-        List<Position> endPositions = new ArrayList<>();
-        readiness
-                .readyAfter(Position.endOf(stamp), PartitionSet.ALL)
-                .forEach(log -> endPositions.add(log.endPosition()));
-        Collections.reverse(endPositions);
-        return endPositions;
+        long first = runs.firstAfter(Position.endOf(stamp));
+        Position[] byRun = new Position[(int) (runs.end() - first)];
+        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL)) {
+            byRun[(int) (log.newestRun - first)] = log.endPosition();
+        }
+        return Arrays.stream(byRun).filter(Objects::nonNull).toList();
     }
 
     /** Returns the stamp of the last change. */
@@ -169,43 +164,6 @@ public final class LiveLogs {
         }
     }
 
-    private long countAll(PartitionSet partitions) {
-        long count = 0;
-        for (TableEnd table : tables.values()) {
-            if (table.isSplitBy(partitions)) {
-                return readiness.readyAfter(Position.START, partitions).stream()
-                        .mapToLong(log -> log.lastSequence)
-                        .sum();
-            }
-            count += table.changesIn(partitions);
-        }
-        return count;
-    }
-
-    /** A reader of history asks before each read, and must not walk through all that other tables have had since. */
-    private @Nullable PartitionLog newestInTablesOf(PartitionSet partitions) {
-        PartitionLog newest = null;
-        for (TableEnd table : tables.values()) {
-            PartitionLog last = table.newest;
-            if (last != null
-                    && table.mayMeet(partitions)
-                    && (newest == null || newest.endPosition().isBefore(last.endPosition()))) {
-                newest = last;
-            }
-        }
-        return newest;
-    }
-
-    private PartitionLog logOf(long partition) {
-        PartitionLog log = logs.get(partition);
-        if (log == null) {
-            log = new PartitionLog(
-                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableEnd()));
-            logs.put(partition, log);
-        }
-        return log;
-    }
-
     private void moveEndPosition(PartitionLog log, long stamp, long sequence) {
         if (stamp < lastStamp || (stamp == lastStamp && log.partition < lastPartition)) {
             throw new IllegalStateException("A run is out of stream order: stamp %d, partition %d follows %d, %d"
@@ -214,9 +172,7 @@ public final class LiveLogs {
         lastStamp = stamp;
         lastPartition = log.partition;
         log.lastStamp = stamp;
-        log.table.changes += sequence - log.lastSequence;
-        log.table.newest = log;
+        readiness.onChanged(log, sequence - log.lastSequence);
         log.lastSequence = sequence;
-        readiness.onChanged(log);
     }
 }

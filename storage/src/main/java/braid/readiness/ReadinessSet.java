@@ -8,73 +8,75 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's partitions in the order of their last change, newest first.
+ * A shard's partitions in a tree by id, each of whose branches lists its children by their last change, newest first.
  *
  * <pre>
- *   newest -> p7 @ 95 -> p2 @ 95 -> p9 @ 91 -> p4 @ 60 -> p1 @ 12 -> ...
- *             '---- ready for a reader at 90 ---'   '- not ready; the walk ends at p4
+ *   root -> p3x @ 95 -> p1x @ 91 -> p0x @ 60 -> ...     for a reader at 90 this list ends at p0x,
+ *            '-> p37 @ 95 -> p32 @ 12 -> ...            and this one at p32
  * </pre>
  *
- * <p>Changes arrive in stream order, so moving a partition to the front when it changes keeps the list sorted. The
- * partitions with news for a reader are then a prefix of the list, wherever that reader is. One list therefore serves
- * every reader, holds nothing for any of them, and has no dirty flag that somebody must clear or could lose.
+ * <p>Changes arrive in stream order, so moving a partition and its branches to the front keeps the lists sorted. The
+ * children with news for a reader are then a prefix of each list, wherever that reader is, and a branch of others'
+ * partitions is passed with one look. One tree therefore serves every reader, holds nothing for any of them, and has no
+ * dirty flag that somebody must clear or could lose.
  */
 final class ReadinessSet {
     private final Visits visits;
-    private @Nullable PartitionLog newest;
+    private @Nullable Subtree root;
 
     ReadinessSet(Visits visits) {
         this.visits = visits;
     }
 
-    /** Moves a partition that has just changed to the front. */
-    void onChanged(PartitionLog log) {
-        remove(log);
-        log.older = newest;
-        if (newest != null) {
-            newest.newer = log;
+    /** Finds or adds a partition that is about to change. {@link #onChanged} must come next. */
+    PartitionLog logOf(long partition) {
+        Branch parent = null;
+        Subtree found = root;
+        while (found instanceof Branch branch && branch.spans(partition)) {
+            parent = branch;
+            found = branch.childFor(partition);
         }
-        newest = log;
+        if (found instanceof PartitionLog known && known.partition == partition) {
+            return known;
+        }
+        PartitionLog log = new PartitionLog(partition);
+        Branch home = found == null ? parent : new Branch(found, partition);
+        if (home != null) {
+            home.adopt(log);
+        }
+        if (parent == null) {
+            root = home == null ? log : home;
+        }
+        return log;
     }
 
-    /** Returns exactly those of the wanted partitions that have a change after a position. */
+    /** Moves a partition that has just had some changes to the front. */
+    void onChanged(PartitionLog log, long added) {
+        Subtree child = log;
+        for (Branch branch = log.parent; branch != null; branch = branch.parent) {
+            branch.onChanged(child, log.partition, added);
+            child = branch;
+        }
+    }
+
+    /** Returns exactly those of the wanted partitions that have a change after a position, in no useful order. */
     List<PartitionLog> readyAfter(Position position, PartitionSet wanted) {
         List<PartitionLog> ready = new ArrayList<>();
-        try (Walk walk = new Walk(position, visits)) {
-            for (PartitionLog log = newest; log != null && walk.hasNews(log); log = log.older) {
-                if (wanted.contains(log.partition)) {
-                    ready.add(log);
-                }
-            }
-        }
+        allReadyAfter(position, wanted, ready::add);
         return ready;
     }
 
-    /** Returns whether any such partition, from {@code first} on, passes a test. Walks no further than it must. */
-    boolean anyReadyAfter(
-            @Nullable PartitionLog first, Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
-        try (Walk walk = new Walk(position, visits)) {
-            for (PartitionLog log = first; log != null && walk.hasNews(log); log = log.older) {
-                if (wanted.contains(log.partition) && test.test(log)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    /** Returns whether every such partition passes a test. Walks no further than it must. */
+    boolean allReadyAfter(Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
+        return new Walk(position, wanted, branch -> false, found -> test.test(found.latest())).run(root, visits, finds -> 2L * finds);
     }
 
-    /** Takes a partition out of the list, if it is there. */
-    void remove(PartitionLog log) {
-        if (log == newest) {
-            newest = log.older;
-        }
-        if (log.newer != null) {
-            log.newer.older = log.older;
-        }
-        if (log.older != null) {
-            log.older.newer = log.newer;
-        }
-        log.newer = null;
-        log.older = null;
+    /** Adds up the wanted partitions' last sequence numbers. It enters only the branches that a bound or a cut divides. */
+    void count(PartitionSet wanted, Tally tally) {
+        new Walk(Position.START, wanted, branch -> tally.takesWhole(wanted, branch.lowest(), branch.highest()), found -> {
+                    tally.add(found.lowest(), found.changes());
+                    return true;
+                })
+                .run(root, visits, finds -> Branch.WIDTH * (tally.sums().length - 1L));
     }
 }

@@ -1,5 +1,6 @@
 package braid.readiness;
 
+import braid.model.PartitionSet;
 import java.util.Arrays;
 
 /** Adds up changes, with one sum for each run of partition ids between two cuts. */
@@ -13,12 +14,21 @@ public final class Tally {
         this.sums = new long[cuts.length + 1];
     }
 
+    /** Returns whether all ids from one to another are wanted, and count in the same sum. */
+    public boolean takesWhole(PartitionSet wanted, long lowest, long highest) {
+        return wanted.contains(lowest) && wanted.boundAfter(lowest) > highest && partOf(lowest) == partOf(highest);
+    }
+
     public void add(long partition, long changes) {
-        int at = Arrays.binarySearch(cuts, partition);
-        sums[at >= 0 ? at + 1 : -at - 1] += changes;
+        sums[partOf(partition)] += changes;
     }
 
     public long[] sums() {
         return sums;
+    }
+
+    private int partOf(long partition) {
+        int at = Arrays.binarySearch(cuts, partition);
+        return at >= 0 ? at + 1 : -at - 1;
     }
 }

@@ -1,32 +1,64 @@
 package braid.readiness;
 
+import java.util.function.IntToLongFunction;
+import braid.model.PartitionSet;
 import braid.model.Position;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One search of the {@link ReadinessSet}, which counts the partitions that it examines. It ends at the first partition
- * without news, so any other such partition was examined in vain.
+ * One search of the {@link ReadinessSet} for the wanted partitions with news. It counts every look, at a partition or a
+ * branch. On each level of the tree, a bound of the wanted ranges or a count's cut justifies a look at each child of one
+ * branch. A partition with news for a reader justifies one on the way to it, and one that ends a list. Any more were in vain.
  */
-final class Walk implements AutoCloseable {
+final class Walk {
     private final Position after;
-    private final Visits visits;
-    private int examined;
-    private int withoutNews;
+    private final PartitionSet wanted;
+    private final Predicate<Branch> takesWhole;
+    private final Predicate<Subtree> onFound;
+    private int looks;
+    private int partitions;
+    private int finds;
+    private int levels;
 
-    Walk(Position after, Visits visits) {
+    /** Takes a test of the branches that need not be entered, and a function that returns whether to go on after a find. */
+    Walk(Position after, PartitionSet wanted, Predicate<Branch> takesWhole, Predicate<Subtree> onFound) {
         this.after = after;
-        this.visits = visits;
+        this.wanted = wanted;
+        this.takesWhole = takesWhole;
+        this.onFound = onFound;
     }
 
-    /** Returns whether a partition has a change after the reader's position. */
-    boolean hasNews(PartitionLog log) {
-        boolean news = after.isBefore(log.lastStamp, log.partition, log.lastSequence);
-        examined++;
-        withoutNews += news ? 0 : 1;
-        return news;
+    /** Returns whether it went on to the end. The function says how many looks on a level its finds or cuts justify. */
+    boolean run(@Nullable Subtree root, Visits visits, IntToLongFunction looksForFinds) {
+        boolean complete = search(root, 1);
+        long justified = levels * (1 + looksForFinds.applyAsLong(finds) + (long) Branch.WIDTH * wanted.bounds().length);
+        visits.countExamined(partitions, (int) Math.max(0, looks - justified));
+        return complete;
     }
 
-    @Override
-    public void close() {
-        visits.countExamined(examined, Math.max(0, withoutNews - 1));
+    private boolean search(@Nullable Subtree newest, int level) {
+        levels = Math.max(levels, level);
+        for (Subtree next = newest; next != null && hasNews(next); next = next.older) {
+            if (wanted.meets(next.lowest(), next.highest()) && !take(next, level)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean take(Subtree subtree, int level) {
+        if (subtree instanceof Branch branch && !takesWhole.test(branch)) {
+            return search(branch.newest(), level + 1);
+        }
+        finds++;
+        return onFound.test(subtree);
+    }
+
+    private boolean hasNews(Subtree subtree) {
+        looks++;
+        partitions += subtree instanceof PartitionLog ? 1 : 0;
+        PartitionLog latest = subtree.latest();
+        return after.isBefore(latest.lastStamp, latest.partition, latest.lastSequence);
     }
 }

@@ -1,5 +1,6 @@
 package braid.readiness;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,8 +57,8 @@ class ReadinessTest {
         List<Run> all = twin.read(PartitionSet.ALL, Position.START, 2);
         assertThat(read(Position.START)).isEqualTo(all);
 
-        readiness.remove(
-                readiness.readyAfter(Position.START, PartitionSet.of(7)).get(0));
+        PartitionLog omitted = readiness.logOf(7);
+        requireNonNull(omitted.parent).unlink(omitted);
 
         assertThat(read(Position.START)).isNotEqualTo(all).noneMatch(run -> run.partition() == 7);
     }
@@ -90,7 +91,22 @@ class ReadinessTest {
         logs.forgetThrough(2);
 
         assertThat(logs.covers(PartitionSet.of(5), Position.endOf(1))).isTrue();
-        assertThat(visits.examined()).isEqualTo(2);
+        assertThat(visits.examined()).isZero();
+    }
+
+    @Test
+    void aCountThatEntersEveryBranchIsCountedAsEmpty() {
+        for (long partition = 0; partition < 1_000; partition++) {
+            append(1, partition);
+        }
+        Subtree root = readiness.logOf(0);
+        while (root.parent != null) {
+            root = root.parent;
+        }
+
+        new Walk(Position.START, PartitionSet.ALL, branch -> false, found -> true).run(root, visits, finds -> 0);
+
+        assertThat(visits.empty()).isGreaterThan(900);
     }
 
     @Test

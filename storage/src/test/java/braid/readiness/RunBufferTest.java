@@ -14,7 +14,7 @@ final class RunBufferTest {
     void aRunTakesLittleMoreThanItsRow() {
         ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         RunBuffer runs = new RunBuffer();
-        PartitionLog log = new PartitionLog(1, new TableEnd());
+        PartitionLog log = new PartitionLog(1);
         long before = thread.getCurrentThreadAllocatedBytes();
 
         for (int stamp = 1; stamp <= RUNS; stamp++) {

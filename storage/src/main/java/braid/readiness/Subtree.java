@@ -1,0 +1,27 @@
+package braid.readiness;
+
+import org.jspecify.annotations.Nullable;
+
+/** A node of the {@link ReadinessSet}: one partition, or a branch of neighbouring ones. */
+abstract sealed class Subtree permits Branch, PartitionLog {
+    @Nullable
+    Branch parent;
+
+    /** Its neighbours among the parent's children, in the order of their last change. */
+    @Nullable
+    Subtree newer;
+
+    @Nullable
+    Subtree older;
+
+    /** Returns the lowest id of its partitions. */
+    abstract long lowest();
+
+    abstract long highest();
+
+    /** Returns the sum of its partitions' last sequence numbers. */
+    abstract long changes();
+
+    /** Returns the partition that changed last. */
+    abstract PartitionLog latest();
+}
