@@ -1,5 +1,7 @@
 package braid.group;
 
+import java.util.stream.IntStream;
+import java.util.OptionalInt;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -49,18 +51,38 @@ final class LagMeter {
 
     private static final int TABLES_A_STEP = 32_768;
 
-    /** A leader gets its part of these at once, and each may walk through all partitions of its shard that have changes. */
+    /** So many parts of streams are counted at once, each the share of one shard between two hand-offs. */
     private static final int COUNTS_A_STEP = 512;
+
+    /** After so long, a group's streams with over {@link #FEW_STRETCHES} are left uncounted, so that the request is answered. */
+    private static final long PATIENCE_MICROS = 8_000_000;
+
+    private static final int FEW_STRETCHES = 4;
 
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
             long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
 
+    /** The streams that are measured at once. */
+    private static final class Step {
+        final long deadline;
+        int tables;
+        int counts;
+
+        Step(long deadline) {
+            this.deadline = deadline;
+        }
+
+        boolean hasRoom() {
+            return tables < TABLES_A_STEP && counts < COUNTS_A_STEP;
+        }
+    }
+
     private final NodeContext context;
     private final Function<Count, CompletableFuture<Counted>> counter;
     private final Map<Place, CompletableFuture<Long>> oldestAfter = new HashMap<>();
     private final Map<Place, CompletableFuture<Long>> oldestAfterBefore;
-    private @Nullable StreamShares shares;
+    private final Stretches stretches = new Stretches();
     private @Nullable CompletableFuture<Long> clocksCompared;
 
     LagMeter(NodeContext context) {
@@ -92,39 +114,38 @@ final class LagMeter {
             clocksCompared = context.clock().compare();
         }
         return clocksCompared
-                .thenCompose(now -> measureFrom(status.streams(), new ArrayList<>()))
+                .thenCompose(now -> measureFrom(status.streams(), new ArrayList<>(), context.loop().nowMicros() + PATIENCE_MICROS))
                 .thenApply(streams -> new GroupStatus(status.group(), streams));
     }
 
     /** Takes the streams in steps, a turn of the loop apart, since each costs time and memory for each of its tables. */
-    private CompletableFuture<List<StreamStatus>> measureFrom(List<StreamStatus> all, List<StreamStatus> done) {
-        int end = done.size();
-        for (int tables = 0, counts = 0; end < all.size() && tables < TABLES_A_STEP && counts < COUNTS_A_STEP; end++) {
-            Feed feed = context.catalog().feed(all.get(end).feed());
-            tables += feed == null ? 1 : feed.tables().size();
-            counts += feed == null ? 0 : shardsOf(feed, all.get(end).stream()).size();
+    private CompletableFuture<List<StreamStatus>> measureFrom(List<StreamStatus> all, List<StreamStatus> done, long deadline) {
+        List<CompletableFuture<StreamStatus>> begun = new ArrayList<>();
+        Step step = new Step(deadline);
+        for (int next = done.size(); next < all.size() && step.hasRoom(); next++) {
+            Feed feed = context.catalog().feed(all.get(next).feed());
+            step.tables += feed == null ? TABLES_A_STEP / COUNTS_A_STEP : feed.tables().size();
+            begun.add(measure(all.get(next), step));
         }
-        return Futures.all(all.subList(done.size(), end).stream()
-                        .map(this::measure)
-                        .toList())
-                .thenCompose(step -> {
-                    done.addAll(step);
+        return Futures.all(begun)
+                .thenCompose(measured -> {
+                    done.addAll(measured);
                     if (done.size() == all.size()) {
                         return CompletableFuture.completedFuture(done);
                     }
                     CompletableFuture<Void> nextTurn = new CompletableFuture<>();
                     context.loop().schedule(0, () -> nextTurn.complete(null));
-                    return nextTurn.thenCompose(now -> measureFrom(all, done));
+                    return nextTurn.thenCompose(now -> measureFrom(all, done, deadline));
                 });
     }
 
-    private CompletableFuture<StreamStatus> measure(StreamStatus stream) {
+    private CompletableFuture<StreamStatus> measure(StreamStatus stream, Step step) {
         return context.catalog()
                 .requireFeed(stream.feed())
                 .thenCompose(feed -> {
                     Cursor cursor = stream.cursor();
                     Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
-                    return cursor != null ? lagAfterCursor(place, cursor, feed) : lagAfterOffset(place, feed);
+                    return cursor != null ? lagAfterCursor(place, cursor, feed, step) : lagAfterOffset(place, feed, step);
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -132,7 +153,7 @@ final class LagMeter {
                 .thenApply(stream::with);
     }
 
-    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed) {
+    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed, Step step) {
         if (cursor.feedIdentity() != feed.identity()) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
@@ -141,32 +162,42 @@ final class LagMeter {
             return CompletableFuture.failedFuture(
                     feed.behindHorizon(cursor.stream(), context.catalog().dates()));
         }
-        List<Layout> layouts = feed.keptLayouts();
-        List<CountMatching> ahead = new ArrayList<>();
-        for (int i = 0; i < layouts.size(); i++) {
-            Layout layout = layouts.get(i);
-            long end = i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW;
-            Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
-            if (from.completeStamp() < end) {
-                Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
-                sharesOf(feed)
-                        .of(cursor.stream(), layout)
-                        .forEach((shard, share) -> ahead.add(new CountMatching(
-                                shard,
-                                share.partitions(),
-                                share.prefixes(),
-                                from,
-                                cursor.lineage().earliestAt(),
-                                stretch)));
+        List<CountMatching> ahead = stretches.after(cursor, feed);
+        step.counts += ahead.size();
+        boolean isShort = ahead.stream().map(CountMatching::stretch).distinct().count() <= FEW_STRETCHES;
+        return countEach(ahead, new ArrayList<>(), isShort ? Long.MAX_VALUE : step.deadline).thenCompose(counts -> {
+            OptionalInt first = IntStream.range(0, counts.size()).filter(i -> counts.get(i) > 0).findFirst();
+            if (first.isEmpty()) {
+                return CompletableFuture.completedFuture(Lag.NONE);
             }
+            Stretch withOldest = ahead.get(first.getAsInt()).stretch();
+            List<CountMatching> parts = ahead.stream().filter(part -> part.stretch().equals(withOldest)).toList();
+            long changes = counts.stream().mapToLong(Long::longValue).sum();
+            return oldestAfter(place, done.completeStamp(), through -> countThrough(through, parts))
+                    .thenApply(oldest -> lagSince(oldest, changes));
+        });
+    }
+
+    /** Adds the counts of the parts that have none yet, a step at a time. */
+    private CompletableFuture<List<Long>> countEach(List<CountMatching> parts, List<Long> counts, long deadline) {
+        if (counts.size() == parts.size()) {
+            return CompletableFuture.completedFuture(counts);
         }
-        return lag(
-                place,
-                done.completeStamp(),
-                through -> sum(ahead.stream()
-                        .filter(part -> part.after().completeStamp() < through)
-                        .map(part -> countOwn(endingBy(through, part)))
-                        .toList()));
+        if (context.loop().nowMicros() > deadline) {
+            return Futures.refused(ErrorCode.BUSY, "The checkpoint is behind too many moves to count its lag in time.");
+        }
+        List<CountMatching> step = parts.subList(counts.size(), Math.min(parts.size(), counts.size() + COUNTS_A_STEP));
+        return Futures.all(step.stream().map(this::countOwn).toList()).thenCompose(more -> {
+            counts.addAll(more);
+            return countEach(parts, counts, deadline);
+        });
+    }
+
+    private CompletableFuture<Long> countThrough(long stamp, List<CountMatching> parts) {
+        return sum(parts.stream()
+                .filter(part -> part.after().completeStamp() < stamp)
+                .map(part -> countOwn(endingBy(stamp, part)))
+                .toList());
     }
 
     private static CountMatching endingBy(long stamp, CountMatching part) {
@@ -177,24 +208,17 @@ final class LagMeter {
     }
 
     Set<Integer> shardsOf(Feed feed, int stream) {
-        return sharesOf(feed).of(stream, feed.layout()).keySet();
-    }
-
-    /** A group's streams come one after another, so the last feed's are enough to keep. */
-    private StreamShares sharesOf(Feed feed) {
-        if (shares == null || !shares.isOf(feed)) {
-            shares = new StreamShares(feed);
-        }
-        return shares;
+        return stretches.shardsOf(feed, stream);
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
-    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed) {
+    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed, Step step) {
         if (place.offset < 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
         Map<Integer, PartitionSet> partitions =
                 feed.partitionsOf(place.stream, feed.layouts().get(0));
+        step.counts += partitions.size();
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
         CompletableFuture<Long> position = bases.last() == 0
                 ? CompletableFuture.completedFuture(place.offset)
@@ -241,15 +265,6 @@ final class LagMeter {
                     .thenCompose(lost ->
                             lost > 0 ? CompletableFuture.failedFuture(error) : CompletableFuture.completedFuture(lost));
         });
-    }
-
-    /** Measures with a function that counts the unprocessed changes up to a stamp; it has none up to {@code clear}. */
-    private CompletableFuture<Lag> lag(Place place, long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
-        return unprocessed
-                .apply(NOW)
-                .thenCompose(changes -> changes <= 0
-                        ? CompletableFuture.completedFuture(Lag.NONE)
-                        : oldestAfter(place, clear, unprocessed).thenApply(oldest -> lagSince(oldest, changes)));
     }
 
     private Lag lagSince(long oldest, long changes) {

@@ -43,6 +43,15 @@ public final class HandOffIndex {
         return feed.nextHandOff(stream, position, layout -> changed[layout].get(stream));
     }
 
+    /** Returns the index of the first kept layout after another that changes a stream, or their number if none does. */
+    public int nextChange(int stream, int after) {
+        int next = after + 1;
+        while (next < changed.length && (stream < 0 || !changed[next].get(stream))) {
+            next++;
+        }
+        return next;
+    }
+
     /** As {@link Feed#lastHandOffBelow(int, long)}. */
     public long lastBelow(int stream, long stamp) {
         return feed.lastHandOffBelow(stream, stamp, layout -> changed[layout].get(stream));

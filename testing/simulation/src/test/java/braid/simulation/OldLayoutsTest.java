@@ -2,6 +2,10 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.shard.ShardProtocol.Counted;
+import braid.shard.ShardProtocol.Count;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -66,6 +70,54 @@ class OldLayoutsTest extends Story {
                 }
             }
         }
+    }
+
+    @Test
+    void movesOfOtherStreamsAddNoCountsToAGroupsLag() {
+        start(3, 4, 400, 64);
+        String key = keyOfStream(0);
+
+        assertThat(countsToShowAGroupBehind(50, i -> key, round -> move(key, round % 2)).sent).isLessThan(64 * 50 / 2);
+    }
+
+    @Test
+    void theLagOfAGroupBehindManyResizesIsCountedAStepAtATime() {
+        start(3, 4, 400, 64);
+
+        Counts counts = countsToShowAGroupBehind(80, i -> "key" + world.random().nextInt(), round -> cluster.operator.admin().resize("changes", round % 2 == 0 ? 64 : 40));
+
+        assertThat(counts.mostOpen).isBetween(1, 1_024);
+    }
+
+    private static final class Counts {
+        int sent;
+        int answered;
+        int mostOpen;
+    }
+
+    /** Also checks the lag, whose oldest change comes long after the checkpoints. */
+    private Counts countsToShowAGroupBehind(int rounds, IntFunction<String> keys, IntFunction<CompletableFuture<?>> reshape) {
+        world.await(cluster.operator.groups().checkpoints("old", "changes", Start.earliest()));
+        pass(5);
+        world.await(reshape.apply(1));
+        long firstSavedAt = world.nowMicros();
+        for (int round = 2; round <= rounds; round++) {
+            save(5, keys);
+            world.await(reshape.apply(round));
+        }
+        Counts counts = new Counts();
+        network.intercept((from, to, envelope, wire) -> {
+            counts.sent += envelope.message() instanceof Count ? 1 : 0;
+            counts.answered += envelope.message() instanceof Counted ? 1 : 0;
+            counts.mostOpen = Math.max(counts.mostOpen, counts.sent - counts.answered);
+            wire.accept(envelope, 0);
+        });
+        long ageMillis = (world.nowMicros() - firstSavedAt) / 1_000;
+        var lags = world.await(cluster.operator.groups().show("old")).streams().stream().map(each -> each.lag()).toList();
+        assertThat(lags.stream().mapToLong(lag -> lag.changes()).sum()).isEqualTo(5L * (rounds - 1));
+        assertThat(lags.stream().mapToLong(lag -> lag.millis()).max().orElseThrow())
+                .isBetween(ageMillis - 100, (world.nowMicros() - firstSavedAt) / 1_000 + 600);
+        return counts;
     }
 
     /** Comparing two layouts allocates, which unlike time does not depend on the machine. */
