@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.protocol.KafkaChecks.Ends;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
@@ -18,7 +19,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540 and 673. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 and 842. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -75,6 +76,9 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(520)
     public record Peeked(List<Long> changes, long closedStamp) implements Message {}
+
+    @Tag(842)
+    public record ReadEnds(int shard, int feed, long after, boolean exact) implements ToShard<Ends> {}
 
     @Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}

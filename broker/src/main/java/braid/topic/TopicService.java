@@ -71,6 +71,7 @@ public final class TopicService implements Shards.Observer {
                                 context.loop()));
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);
+        ChangedEnds.serve(context, shards);
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 

@@ -9,7 +9,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the Kafka frontend asks before it starts a group or a batch. Tags 220 to 224, 360, 671 and 672. */
+/** What the Kafka frontend asks before it starts a group or a batch, or reports an end. Tags 220 to 224, 360, 671, 672, 840 and 841. */
 public final class KafkaChecks implements Vocabulary.Protocol {
     /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
     @Tag(220)
@@ -59,6 +59,20 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      */
     @Tag(223)
     public record History(boolean exists, boolean hasNewer, long endOffset) implements Message {}
+
+    /**
+     * Asks one shard for the streams of a feed's first layout that have changed there after a stamp.
+     *
+     * @param exact whether the leader must first prove that it leads, which costs a log entry
+     */
+    @Tag(840)
+    public record FindEnds(int feed, int shard, long after, boolean exact) implements Request<Ends> {}
+
+    /** Those streams' changes in the shard up to a closed stamp, and how many forced recoveries the cluster has had. */
+    @Tag(841)
+    public record Ends(long stamp, List<StreamEnd> changed, long trimmedThrough, int recoveries) implements Message {}
+
+    public record StreamEnd(int stream, long changes) {}
 
     /** Asks on behalf of a writer of the table. */
     @Tag(224)

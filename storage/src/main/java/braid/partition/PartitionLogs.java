@@ -159,6 +159,11 @@ public final class PartitionLogs {
         return history.isBackedUp();
     }
 
+    /** Returns whether any of these partitions has changed after a stamp. Reads no file. */
+    public boolean hasChangedAfter(PartitionSet partitions, long stamp) {
+        return live.hasChangedAfter(partitions, stamp);
+    }
+
     /** Returns which partitions have changed after a stamp, and how often. Reads no file. */
     public Activity activityAfter(long stamp) {
         return live.activityAfter(stamp);

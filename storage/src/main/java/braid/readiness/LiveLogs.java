@@ -64,6 +64,10 @@ public final class LiveLogs {
                 || readiness.allReadyAfter(after, partitions, log -> runs.lastDroppedStamp(log) <= stamp);
     }
 
+    public boolean hasChangedAfter(PartitionSet partitions, long stamp) {
+        return !readiness.allReadyAfter(Position.endOf(stamp), partitions, log -> false);
+    }
+
     /** Offers what follows a position that memory {@link #covers}. The partitions that are ready pick the pieces. */
     public void read(PartitionSet partitions, Position after, RunCollector collector) {
         List<PartitionLog> ready = readiness.readyAfter(after, partitions);

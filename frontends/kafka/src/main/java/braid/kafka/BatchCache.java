@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import java.util.stream.Collectors;
+import braid.model.Feed;
+import java.util.HashMap;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
@@ -25,6 +28,8 @@ final class BatchCache {
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
     private record Key(int feed, int stream, int recoveries) {}
 
+    private record TopicKey(int feed, int recoveries) {}
+
     /** A batch, and about how many bytes the nearest consumer behind it must read first. */
     record Ranked(Partition partition, Chunk chunk, double distance) {}
 
@@ -38,6 +43,7 @@ final class BatchCache {
 
     private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
+    private final Map<TopicKey, Map<Integer, ShardEnds>> ends = new HashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
 
     /** The fillers beyond each partition's first, in the order of opening. */
@@ -59,6 +65,24 @@ final class BatchCache {
         Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
         partition.onEnd(claim.end());
         return partition;
+    }
+
+    /** Returns the counts of a partition's shards, which it shares with the rest of its topic. */
+    List<ShardEnds> shardsOf(Partition partition) {
+        Feed feed = partition.feed;
+        int recoveries = partition.numbering.recoveries();
+        Map<Integer, ShardEnds> byShard = ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
+        return feed.partitionsOf(partition.stream, feed.layouts().get(0)).keySet().stream()
+                .map(shard -> byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
+                .toList();
+    }
+
+    /** Tells a partition, if it is in use, that one of its shards has a new count. */
+    void onCounted(int feed, int stream, int recoveries) {
+        Partition partition = partitions.get(new Key(feed, stream, recoveries));
+        if (partition != null) {
+            partition.endChecks.onCounted();
+        }
     }
 
     /** The pages of many streams arrive together. Waiting for the end of the turn makes them one reply. */
@@ -115,6 +139,7 @@ final class BatchCache {
         readAheads.sweep();
         shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
+        ends.keySet().retainAll(partitions.keySet().stream().map(key -> new TopicKey(key.feed, key.recoveries)).collect(Collectors.toSet()));
     }
 
     private long room() {

@@ -1,29 +1,18 @@
 package braid.kafka;
 
-import braid.link.Futures;
-import braid.protocol.KafkaProtocol.Goal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks the shards where a partition ends, one question at a time for all of its consumers. An answer covers every record
- * that was acknowledged before its question was sent. An <em>exact</em> question also rules out a leader that does not
- * know that it is deposed, which costs a log entry.
- */
+/** Confirms where a partition ends, from the {@link ShardEnds} of each of its shards. It sends nothing of its own. */
 final class EndChecks {
-    private static final long NEVER = Long.MIN_VALUE;
-
-    private static final class Question {
-        final CompletableFuture<Void> ended = new CompletableFuture<>();
-        boolean isExact;
-        long sentAt;
-    }
-
     private final Partition partition;
-    private @Nullable Question last;
-    private @Nullable Question next;
-    private long confirmedAsOf = NEVER;
-    private long exactAsOf = NEVER;
+    private @Nullable List<ShardEnds> shards;
+
+    /** Fetches share one wait for the same questions, so that a shard that does not answer collects none. */
+    private List<CompletableFuture<Void>> awaited = List.of();
+
+    private CompletableFuture<Void> allEnded = CompletableFuture.completedFuture(null);
 
     EndChecks(Partition partition) {
         this.partition = partition;
@@ -31,48 +20,47 @@ final class EndChecks {
 
     /** Returns whether the partition's end covers what was acknowledged before a moment. */
     boolean covers(long micros, boolean exact) {
-        return (exact ? exactAsOf : confirmedAsOf) >= micros;
+        for (ShardEnds shard : shards()) {
+            if (!shard.covers(micros, exact)) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Sees to it that a question has been sent since a moment. Completes once that is answered or refused. */
+    /** Sees to it that each shard has been asked since a moment. Completes once all have answered or refused. */
     CompletableFuture<Void> askSince(long micros, boolean exact) {
-        if (last != null && last.sentAt >= micros && (last.isExact || !exact)) {
-            return last.ended;
+        List<CompletableFuture<Void>> questions =
+                shards().stream().map(shard -> shard.askSince(micros, exact)).toList();
+        if (!questions.equals(awaited)) {
+            awaited = questions;
+            allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new));
         }
-        Question question = next == null ? new Question() : next;
-        next = question;
-        question.isExact |= exact;
-        askIfDue();
-        return question.ended;
+        return allEnded;
     }
 
     /** Returns whether a question has been unanswered for so long. */
     boolean isOverdue(long micros) {
-        return last != null && !last.ended.isDone() && partition.cache.loop.nowMicros() - last.sentAt >= micros;
+        return shards().stream().anyMatch(shard -> shard.isOverdue(micros));
     }
 
-    private void askIfDue() {
-        Question question = next;
-        if (question == null || (last != null && !last.ended.isDone())) {
-            return;
+    /** Returns a number that changes when one of the shards reports a trim. */
+    long trimMark() {
+        return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum();
+    }
+
+    /** Raises the partition's end to what its shards have counted. */
+    void onCounted() {
+        partition.onEnd(shards().stream().mapToLong(shard -> shard.changesOf(partition.stream)).sum());
+    }
+
+    private List<ShardEnds> shards() {
+        List<ShardEnds> known = shards;
+        if (known == null) {
+            known = partition.cache.shardsOf(partition);
+            shards = known;
+            onCounted();
         }
-        next = null;
-        last = question;
-        question.sentAt = partition.cache.loop.nowMicros();
-        Futures.whenDone(
-                partition.cache.loop,
-                partition.find(question.isExact ? Goal.LATEST : Goal.RECENT, 0),
-                end -> {
-                    partition.onEnd(end.changes());
-                    confirmedAsOf = question.sentAt;
-                    exactAsOf = question.isExact ? question.sentAt : exactAsOf;
-                    finish(question);
-                },
-                refusal -> finish(question));
-    }
-
-    private void finish(Question question) {
-        question.ended.complete(null);
-        askIfDue();
+        return known;
     }
 }

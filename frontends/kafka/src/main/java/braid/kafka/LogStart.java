@@ -16,6 +16,9 @@ final class LogStart {
     /** That of the last trimmed change, by which the shards can say that nothing has changed. */
     private long stamp = Offset.NONE;
 
+    /** The {@link EndChecks#trimMark} before the last answer. */
+    private long trimMark = Offset.NONE;
+
     private long dueAt = Long.MIN_VALUE;
     private CompletableFuture<Void> lookup = CompletableFuture.completedFuture(null);
 
@@ -39,13 +42,15 @@ final class LogStart {
     }
 
     /**
-     * Asks the shards if that is due and any record is left to expire. Completes once they have answered or refused.
+     * Asks the shards if that is due and any record is left to expire, and for an idle partition only after a trim.
+     * Completes once they have answered or refused.
      *
      * @param exactly whether the shards may read their logs for the answer, which an idle partition must not cause
      */
     CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
-        if (now >= dueAt && position < partition.end() && lookup.isDone()) {
+        if (now >= dueAt && position < partition.end() && lookup.isDone() && (exactly || partition.endChecks.trimMark() != trimMark)) {
+            long askedAtMark = partition.endChecks.trimMark();
             CompletableFuture<Void> ended = new CompletableFuture<>();
             lookup = ended;
             dueAt = now + RETRY_MICROS;
@@ -55,6 +60,7 @@ final class LogStart {
                     first -> {
                         position = Math.max(position, first.changes());
                         stamp = exactly ? first.stamp() : stamp;
+                        trimMark = askedAtMark;
                         dueAt = now + REFRESH_MICROS;
                         partition.onEnd(position);
                         ended.complete(null);

@@ -2,6 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.peer.ToShard;
+import java.util.stream.IntStream;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
@@ -33,22 +35,51 @@ final class IdleTopicTest extends Story {
         assertThat(sum(node -> node.counter("partition_reads_total"))).isEqualTo(reads);
     }
 
+    @Test
+    void aWaitingConsumerOfAWideTopicCausesNoLookAndNoQuestionForEachPartition() {
+        int partitions = 1_000;
+        start(3, 4, 4_000, partitions);
+        save(3_000, number -> "key" + number);
+        SimKafkaClient consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        List<FetchPartition> all = IntStream.range(0, partitions).mapToObj(each -> asked.duplicate().setPartition(each)).toList();
+        fetchFor(consumer, all, 5);
+        long examined = sum(node -> node.counter("partitions_examined_total"));
+        int[] questions = {0};
+        network.intercept((from, to, envelope, wire) -> {
+            questions[0] += envelope.message() instanceof ToShard ? 1 : 0;
+            wire.accept(envelope, 0);
+        });
+
+        List<PartitionData> last = fetchFor(consumer, all, 12);
+
+        assertThat(last).allMatch(each -> each.highWatermark() == all.get(each.partitionIndex()).fetchOffset());
+        assertThat(last.stream().mapToLong(PartitionData::highWatermark).sum()).isEqualTo(3_000);
+        assertThat(questions[0]).as("at most two for each shard and fetch").isBetween(1, 2 * 4 * 24);
+        assertThat(sum(node -> node.counter("partitions_examined_total")) - examined).isLessThan(partitions);
+    }
+
     private PartitionData fetchFor(SimKafkaClient consumer, int seconds) {
+        return fetchFor(consumer, List.of(asked), seconds).get(0);
+    }
+
+    private List<PartitionData> fetchFor(SimKafkaClient consumer, List<FetchPartition> partitions, int seconds) {
         var request = new FetchRequestData()
                 .setMaxWaitMs(500)
                 .setMinBytes(1)
-                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(List.of(asked))));
+                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(partitions)));
         long until = world.nowMicros() + seconds * 1_000_000L;
-        PartitionData answer;
+        List<PartitionData> answers;
         do {
-            answer = world.await(consumer.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class))
+            answers = world.await(consumer.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class))
                     .responses()
                     .get(0)
-                    .partitions()
-                    .get(0);
-            assertThat(answer.errorCode()).isZero();
-            FetchResponse.recordsOrFail(answer).batches().forEach(batch -> asked.setFetchOffset(batch.nextOffset()));
+                    .partitions();
+            for (PartitionData answer : answers) {
+                assertThat(answer.errorCode()).isZero();
+                FetchPartition next = partitions.get(answer.partitionIndex());
+                FetchResponse.recordsOrFail(answer).batches().forEach(batch -> next.setFetchOffset(batch.nextOffset()));
+            }
         } while (world.nowMicros() < until);
-        return answer;
+        return answers;
     }
 }

@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.topic.TopicProtocol.ReadEnds;
 import braid.shard.ShardProtocol.Count;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
@@ -116,7 +117,7 @@ final class KafkaWatermarksTest extends Story {
 
         // The consumer's node leads the first partition's shards itself, so it still hears those.
         network.intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof Count)) {
+            if (!(envelope.message() instanceof ReadEnds)) {
                 forward.accept(envelope, 0);
             }
         });

@@ -1,0 +1,93 @@
+package braid.topic;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.PartitionSet;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.peer.NodeContext;
+import braid.protocol.KafkaChecks.Ends;
+import braid.protocol.KafkaChecks.FindEnds;
+import braid.protocol.KafkaChecks.StreamEnd;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.topic.TopicProtocol.ReadEnds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
+final class ChangedEnds {
+    private final Shard shard;
+    private final Feed feed;
+    private final Layout first;
+    private final long after;
+    private final long through;
+    private final long fromSlot;
+    private final long toSlot;
+    private final List<CompletableFuture<StreamEnd>> found = new ArrayList<>();
+
+    private ChangedEnds(Shard shard, Feed feed, long after) {
+        this.shard = shard;
+        this.feed = feed;
+        this.first = feed.layouts().get(0);
+        this.after = after;
+        this.through = shard.closedStamp();
+        this.fromSlot = shard.id() * Table.SLOTS_PER_SHARD;
+        this.toSlot = fromSlot + Table.SLOTS_PER_SHARD;
+    }
+
+    static void serve(NodeContext context, Shards shards) {
+        context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find));
+        shards.serve(ReadEnds.class, (shard, read) -> {
+            CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : completedFuture(null);
+            return confirmed
+                    .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
+                    .thenComposeAsync(feed -> new ChangedEnds(shards.led(read.shard()), feed, read.after()).count(), context.loop());
+        });
+    }
+
+    /** As for any offset, the recoveries are counted before the changes. */
+    private static CompletableFuture<Ends> find(NodeContext context, FindEnds find) {
+        context.leaders().requireRoom();
+        return context.catalog().requireFeed(find.feed()).thenCompose(feed -> {
+            if (!feed.prefixes().isEmpty() || find.shard() < 0 || find.shard() >= feed.shards()) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND, "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
+            }
+            int recoveries = context.catalog().recoveries().size();
+            return context.leaders()
+                    .call(new ReadEnds(find.shard(), find.feed(), find.after(), find.exact()))
+                    .thenApply(ends -> new Ends(ends.stamp(), ends.changed(), ends.trimmedThrough(), recoveries));
+        });
+    }
+
+    private CompletableFuture<Ends> count() {
+        search(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
+        long trimmed = shard.logs().history().trimmedThrough();
+        return Futures.all(found).thenApply(changed -> new Ends(through, changed, trimmed, 0));
+    }
+
+    /** In a first layout, each stream has the one range of its own number. */
+    private void search(int lowest, int highest) {
+        long from = Math.max(fromSlot, first.starts()[lowest]);
+        long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
+        PartitionSet partitions = PartitionSet.union(
+                feed.tables().stream().map(table -> table.partitionsIn(from, to)).toList());
+        if (!shard.logs().hasChangedAfter(partitions, after)) {
+            return;
+        }
+        if (lowest == highest) {
+            found.add(shard.logs().countThrough(partitions, through).thenApply(count -> new StreamEnd(lowest, count)));
+        } else {
+            int middle = (lowest + highest) >>> 1;
+            search(lowest, middle);
+            search(middle + 1, highest);
+        }
+    }
+}
