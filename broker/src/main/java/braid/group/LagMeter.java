@@ -1,7 +1,5 @@
 package braid.group;
 
-import java.util.stream.IntStream;
-import java.util.OptionalInt;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -9,12 +7,9 @@ import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
-import braid.model.StreamShares;
-import braid.model.View;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Lag;
@@ -33,11 +28,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,29 +111,31 @@ final class LagMeter {
             clocksCompared = context.clock().compare();
         }
         return clocksCompared
-                .thenCompose(now -> measureFrom(status.streams(), new ArrayList<>(), context.loop().nowMicros() + PATIENCE_MICROS))
+                .thenCompose(now -> measureFrom(
+                        status.streams(), new ArrayList<>(), context.loop().nowMicros() + PATIENCE_MICROS))
                 .thenApply(streams -> new GroupStatus(status.group(), streams));
     }
 
     /** Takes the streams in steps, a turn of the loop apart, since each costs time and memory for each of its tables. */
-    private CompletableFuture<List<StreamStatus>> measureFrom(List<StreamStatus> all, List<StreamStatus> done, long deadline) {
+    private CompletableFuture<List<StreamStatus>> measureFrom(
+            List<StreamStatus> all, List<StreamStatus> done, long deadline) {
         List<CompletableFuture<StreamStatus>> begun = new ArrayList<>();
         Step step = new Step(deadline);
         for (int next = done.size(); next < all.size() && step.hasRoom(); next++) {
             Feed feed = context.catalog().feed(all.get(next).feed());
-            step.tables += feed == null ? TABLES_A_STEP / COUNTS_A_STEP : feed.tables().size();
+            step.tables +=
+                    feed == null ? TABLES_A_STEP / COUNTS_A_STEP : feed.tables().size();
             begun.add(measure(all.get(next), step));
         }
-        return Futures.all(begun)
-                .thenCompose(measured -> {
-                    done.addAll(measured);
-                    if (done.size() == all.size()) {
-                        return CompletableFuture.completedFuture(done);
-                    }
-                    CompletableFuture<Void> nextTurn = new CompletableFuture<>();
-                    context.loop().schedule(0, () -> nextTurn.complete(null));
-                    return nextTurn.thenCompose(now -> measureFrom(all, done, deadline));
-                });
+        return Futures.all(begun).thenCompose(measured -> {
+            done.addAll(measured);
+            if (done.size() == all.size()) {
+                return CompletableFuture.completedFuture(done);
+            }
+            CompletableFuture<Void> nextTurn = new CompletableFuture<>();
+            context.loop().schedule(0, () -> nextTurn.complete(null));
+            return nextTurn.thenCompose(now -> measureFrom(all, done, deadline));
+        });
     }
 
     private CompletableFuture<StreamStatus> measure(StreamStatus stream, Step step) {
@@ -145,7 +144,9 @@ final class LagMeter {
                 .thenCompose(feed -> {
                     Cursor cursor = stream.cursor();
                     Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
-                    return cursor != null ? lagAfterCursor(place, cursor, feed, step) : lagAfterOffset(place, feed, step);
+                    return cursor != null
+                            ? lagAfterCursor(place, cursor, feed, step)
+                            : lagAfterOffset(place, feed, step);
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -165,17 +166,22 @@ final class LagMeter {
         List<CountMatching> ahead = stretches.after(cursor, feed);
         step.counts += ahead.size();
         boolean isShort = ahead.stream().map(CountMatching::stretch).distinct().count() <= FEW_STRETCHES;
-        return countEach(ahead, new ArrayList<>(), isShort ? Long.MAX_VALUE : step.deadline).thenCompose(counts -> {
-            OptionalInt first = IntStream.range(0, counts.size()).filter(i -> counts.get(i) > 0).findFirst();
-            if (first.isEmpty()) {
-                return CompletableFuture.completedFuture(Lag.NONE);
-            }
-            Stretch withOldest = ahead.get(first.getAsInt()).stretch();
-            List<CountMatching> parts = ahead.stream().filter(part -> part.stretch().equals(withOldest)).toList();
-            long changes = counts.stream().mapToLong(Long::longValue).sum();
-            return oldestAfter(place, done.completeStamp(), through -> countThrough(through, parts))
-                    .thenApply(oldest -> lagSince(oldest, changes));
-        });
+        return countEach(ahead, new ArrayList<>(), isShort ? Long.MAX_VALUE : step.deadline)
+                .thenCompose(counts -> {
+                    OptionalInt first = IntStream.range(0, counts.size())
+                            .filter(i -> counts.get(i) > 0)
+                            .findFirst();
+                    if (first.isEmpty()) {
+                        return CompletableFuture.completedFuture(Lag.NONE);
+                    }
+                    Stretch withOldest = ahead.get(first.getAsInt()).stretch();
+                    List<CountMatching> parts = ahead.stream()
+                            .filter(part -> part.stretch().equals(withOldest))
+                            .toList();
+                    long changes = counts.stream().mapToLong(Long::longValue).sum();
+                    return oldestAfter(place, done.completeStamp(), through -> countThrough(through, parts))
+                            .thenApply(oldest -> lagSince(oldest, changes));
+                });
     }
 
     /** Adds the counts of the parts that have none yet, a step at a time. */

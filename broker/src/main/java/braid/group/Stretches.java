@@ -38,7 +38,12 @@ final class Stretches {
                 sharesOf(feed)
                         .of(cursor.stream(), layout)
                         .forEach((shard, share) -> ahead.add(new CountMatching(
-                                shard, share.partitions(), share.prefixes(), from, cursor.lineage().earliestAt(), stretch)));
+                                shard,
+                                share.partitions(),
+                                share.prefixes(),
+                                from,
+                                cursor.lineage().earliestAt(),
+                                stretch)));
             }
         }
         return ahead;

@@ -48,7 +48,9 @@ final class ChangedEnds {
             CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : completedFuture(null);
             return confirmed
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(feed -> new ChangedEnds(shards.led(read.shard()), feed, read.after()).count(), context.loop());
+                    .thenComposeAsync(
+                            feed -> new ChangedEnds(shards.led(read.shard()), feed, read.after()).count(),
+                            context.loop());
         });
     }
 
@@ -58,7 +60,8 @@ final class ChangedEnds {
         return context.catalog().requireFeed(find.feed()).thenCompose(feed -> {
             if (!feed.prefixes().isEmpty() || find.shard() < 0 || find.shard() >= feed.shards()) {
                 throw new BraidException(
-                        ErrorCode.NOT_FOUND, "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
+                        ErrorCode.NOT_FOUND,
+                        "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
             }
             int recoveries = context.catalog().recoveries().size();
             return context.leaders()
@@ -77,8 +80,9 @@ final class ChangedEnds {
     private void search(int lowest, int highest) {
         long from = Math.max(fromSlot, first.starts()[lowest]);
         long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
-        PartitionSet partitions = PartitionSet.union(
-                feed.tables().stream().map(table -> table.partitionsIn(from, to)).toList());
+        PartitionSet partitions = PartitionSet.union(feed.tables().stream()
+                .map(table -> table.partitionsIn(from, to))
+                .toList());
         if (!shard.logs().hasChangedAfter(partitions, after)) {
             return;
         }

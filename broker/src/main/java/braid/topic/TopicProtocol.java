@@ -1,9 +1,9 @@
 package braid.topic;
 
-import braid.protocol.KafkaChecks.Ends;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.Partitioner;
 import braid.protocol.KafkaChecks.PartitionerInUse;
 import braid.protocol.KafkaChecks.Room;

@@ -121,7 +121,9 @@ final class HistoryReader {
         for (int index = 0; index <= last; index++) {
             if ((route.ready >>> index & 1) != 0) {
                 Window window = window(historyView, summary, index);
-                window.directory().entriesOf(partitions, visits).forEach(entry -> tally.add(entry.partition(), entry.changes()));
+                window.directory()
+                        .entriesOf(partitions, visits)
+                        .forEach(entry -> tally.add(entry.partition(), entry.changes()));
                 if (index == last) {
                     for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))
                             .pieces()) {
@@ -144,7 +146,8 @@ final class HistoryReader {
         Summary summary = route.windows;
         for (int index = summary.windowAfter(after); index < summary.ends().length; index++) {
             Window window = (route.ready >>> index & 1) == 0 ? null : window(historyView, summary, index);
-            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), moment.millis(), visits)) {
+            if (window != null
+                    && window.directory().mayReach(partitions, Position.endOf(after), moment.millis(), visits)) {
                 return use(
                                 historyView,
                                 summary.start(),
@@ -256,7 +259,9 @@ final class HistoryReader {
         if (window == null) {
             window = use(
                     historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
-            window.directory().blocks().forEach(block -> visits.countExamined(block.entries().size(), 0));
+            window.directory()
+                    .blocks()
+                    .forEach(block -> visits.countExamined(block.entries().size(), 0));
             windows.put(key, window, window.directory().bytes());
         }
         return window;

@@ -43,7 +43,9 @@ final class Selection {
     /** Takes what is wanted of a block, which ends at an offset. */
     void take(Block block, Bytes stored, long endOffset) throws IOException {
         int before = pieces.size() + runs.size();
-        block.entriesOf(partitions, visits).stream().filter(this::isReady).forEach(entry -> ready.add(entry.partition()));
+        block.entriesOf(partitions, visits).stream()
+                .filter(this::isReady)
+                .forEach(entry -> ready.add(entry.partition()));
         if (block.codec() == null) {
             takePieces(StoredPiece.decode(stored, endOffset));
         } else {

@@ -1,7 +1,7 @@
 package braid.history;
 
-import braid.readiness.Visits;
 import braid.model.PartitionSet;
+import braid.readiness.Visits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;

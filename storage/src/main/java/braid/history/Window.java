@@ -1,7 +1,6 @@
 package braid.history;
 
 import braid.history.WindowDirectory.Block;
-import braid.history.WindowDirectory.Entry;
 import braid.journal.RecordAddress;
 import braid.model.PartitionSet;
 import braid.model.Position;

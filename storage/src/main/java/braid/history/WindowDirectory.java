@@ -1,10 +1,9 @@
 package braid.history;
 
-import java.util.stream.Stream;
-import braid.readiness.Visits;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.readiness.Visits;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -12,6 +11,7 @@ import braid.wire.Codec;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,10 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
 
         List<Entry> entriesOf(PartitionSet wanted, Visits visits) {
             List<Entry> found = new ArrayList<>();
-            if (!entries.isEmpty() && wanted.meets(entries.get(0).partition, entries.get(entries.size() - 1).partition)) {
-                SortedIds.select(entries.size(), i -> entries.get(i).partition, wanted, visits, i -> found.add(entries.get(i)));
+            if (!entries.isEmpty()
+                    && wanted.meets(entries.get(0).partition, entries.get(entries.size() - 1).partition)) {
+                SortedIds.select(
+                        entries.size(), i -> entries.get(i).partition, wanted, visits, i -> found.add(entries.get(i)));
             }
             return found;
         }

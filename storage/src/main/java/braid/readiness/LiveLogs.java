@@ -2,22 +2,16 @@ package braid.readiness;
 
 import static braid.model.Invariants.check;
 
-import java.util.Objects;
-import java.util.Arrays;
-import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.Stamps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {

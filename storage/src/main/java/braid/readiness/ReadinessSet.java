@@ -68,15 +68,20 @@ final class ReadinessSet {
 
     /** Returns whether every such partition passes a test. Walks no further than it must. */
     boolean allReadyAfter(Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
-        return new Walk(position, wanted, branch -> false, found -> test.test(found.latest())).run(root, visits, finds -> 2L * finds);
+        return new Walk(position, wanted, branch -> false, found -> test.test(found.latest()))
+                .run(root, visits, finds -> 2L * finds);
     }
 
     /** Adds up the wanted partitions' last sequence numbers. It enters only the branches that a bound or a cut divides. */
     void count(PartitionSet wanted, Tally tally) {
-        new Walk(Position.START, wanted, branch -> tally.takesWhole(wanted, branch.lowest(), branch.highest()), found -> {
-                    tally.add(found.lowest(), found.changes());
-                    return true;
-                })
+        new Walk(
+                        Position.START,
+                        wanted,
+                        branch -> tally.takesWhole(wanted, branch.lowest(), branch.highest()),
+                        found -> {
+                            tally.add(found.lowest(), found.changes());
+                            return true;
+                        })
                 .run(root, visits, finds -> Branch.WIDTH * (tally.sums().length - 1L));
     }
 }

@@ -1,8 +1,8 @@
 package braid.readiness;
 
-import java.util.function.IntToLongFunction;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

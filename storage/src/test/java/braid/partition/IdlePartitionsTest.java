@@ -2,21 +2,21 @@ package braid.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
-import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
-import braid.model.Position;
-import braid.model.Piece;
-import braid.model.PartitionSet;
-import braid.model.PartitionIds;
 import braid.history.Archive;
 import braid.history.Journaled;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Piece;
+import braid.model.Position;
 import braid.readiness.PlainLogs;
 import braid.testing.World;
 import braid.wire.Bytes;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IdlePartitionsTest {
@@ -55,7 +55,9 @@ class IdlePartitionsTest {
         }
 
         assertThat(storage.bytesRead()).isLessThan(storage.bytesStored());
-        assertThat(storage.partitionsExamined() - before).as("two headers, once each").isLessThan(3 * 50_000);
+        assertThat(storage.partitionsExamined() - before)
+                .as("two headers, once each")
+                .isLessThan(3 * 50_000);
     }
 
     @Test
@@ -66,7 +68,8 @@ class IdlePartitionsTest {
         PartitionLogs logs = storage.open(0, null);
         PlainLogs twin = new PlainLogs();
         LongSupplier anyId = () -> PartitionIds.of(random.nextInt(3) * 15, random.nextInt(1 << random.nextInt(4, 25)));
-        IntFunction<long[]> rising = count -> LongStream.generate(anyId).distinct().limit(count).sorted().toArray();
+        IntFunction<long[]> rising = count ->
+                LongStream.generate(anyId).distinct().limit(count).sorted().toArray();
         for (long stamp = 1; stamp <= 100; stamp++) {
             for (long partition : rising.apply(60)) {
                 logs.append(stamp, PlainLogs.unnumbered(partition, 2, CHANGE));
@@ -84,7 +87,8 @@ class IdlePartitionsTest {
                                 twin.countThrough(wanted.within(0, cut), at),
                                 twin.countThrough(wanted.within(cut, PartitionIds.END), at));
                 Slice slice = world.await(logs.read(wanted, Position.endOf(at), stamp, 1 << 20));
-                assertThat(Piece.runsOf(slice.pieces())).isEqualTo(twin.read(wanted, Position.endOf(at), slice.through()));
+                assertThat(Piece.runsOf(slice.pieces()))
+                        .isEqualTo(twin.read(wanted, Position.endOf(at), slice.through()));
             }
         }
         assertThat(storage.emptyPartitionReads()).isZero();

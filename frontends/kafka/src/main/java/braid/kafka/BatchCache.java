@@ -1,19 +1,19 @@
 package braid.kafka;
 
-import java.util.stream.Collectors;
-import braid.model.Feed;
-import java.util.HashMap;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
+import braid.model.Feed;
 import braid.model.PageReader;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The record batches that all consumers of this node share, live or behind. It uses what the connections leave of the
@@ -71,9 +71,11 @@ final class BatchCache {
     List<ShardEnds> shardsOf(Partition partition) {
         Feed feed = partition.feed;
         int recoveries = partition.numbering.recoveries();
-        Map<Integer, ShardEnds> byShard = ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
+        Map<Integer, ShardEnds> byShard =
+                ends.computeIfAbsent(new TopicKey(feed.id(), recoveries), absent -> new HashMap<>());
         return feed.partitionsOf(partition.stream, feed.layouts().get(0)).keySet().stream()
-                .map(shard -> byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
+                .map(shard ->
+                        byShard.computeIfAbsent(shard, absent -> new ShardEnds(this, feed.id(), shard, recoveries)))
                 .toList();
     }
 
@@ -139,7 +141,10 @@ final class BatchCache {
         readAheads.sweep();
         shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
-        ends.keySet().retainAll(partitions.keySet().stream().map(key -> new TopicKey(key.feed, key.recoveries)).collect(Collectors.toSet()));
+        ends.keySet()
+                .retainAll(partitions.keySet().stream()
+                        .map(key -> new TopicKey(key.feed, key.recoveries))
+                        .collect(Collectors.toSet()));
     }
 
     private long room() {

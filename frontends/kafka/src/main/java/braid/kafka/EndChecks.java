@@ -51,7 +51,9 @@ final class EndChecks {
 
     /** Raises the partition's end to what its shards have counted. */
     void onCounted() {
-        partition.onEnd(shards().stream().mapToLong(shard -> shard.changesOf(partition.stream)).sum());
+        partition.onEnd(shards().stream()
+                .mapToLong(shard -> shard.changesOf(partition.stream))
+                .sum());
     }
 
     private List<ShardEnds> shards() {

@@ -49,7 +49,10 @@ final class LogStart {
      */
     CompletableFuture<Void> refresh(boolean exactly) {
         long now = partition.cache.loop.nowMicros();
-        if (now >= dueAt && position < partition.end() && lookup.isDone() && (exactly || partition.endChecks.trimMark() != trimMark)) {
+        if (now >= dueAt
+                && position < partition.end()
+                && lookup.isDone()
+                && (exactly || partition.endChecks.trimMark() != trimMark)) {
             long askedAtMark = partition.endChecks.trimMark();
             CompletableFuture<Void> ended = new CompletableFuture<>();
             lookup = ended;

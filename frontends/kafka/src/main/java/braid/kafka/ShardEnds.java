@@ -1,13 +1,12 @@
 package braid.kafka;
 
-import braid.protocol.KafkaChecks.StreamEnd;
-import braid.protocol.KafkaChecks.FindEnds;
-import braid.protocol.KafkaChecks.Ends;
+import braid.link.Futures;
 import braid.model.Stamps;
+import braid.protocol.KafkaChecks.Ends;
+import braid.protocol.KafkaChecks.FindEnds;
+import braid.protocol.KafkaChecks.StreamEnd;
 import java.util.HashMap;
 import java.util.Map;
-import braid.link.Futures;
-import braid.protocol.KafkaProtocol.Goal;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

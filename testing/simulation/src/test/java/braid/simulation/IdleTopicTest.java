@@ -3,10 +3,10 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.peer.ToShard;
-import java.util.stream.IntStream;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -41,7 +41,9 @@ final class IdleTopicTest extends Story {
         start(3, 4, 4_000, partitions);
         save(3_000, number -> "key" + number);
         SimKafkaClient consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
-        List<FetchPartition> all = IntStream.range(0, partitions).mapToObj(each -> asked.duplicate().setPartition(each)).toList();
+        List<FetchPartition> all = IntStream.range(0, partitions)
+                .mapToObj(each -> asked.duplicate().setPartition(each))
+                .toList();
         fetchFor(consumer, all, 5);
         long examined = sum(node -> node.counter("partitions_examined_total"));
         int[] questions = {0};
@@ -52,10 +54,13 @@ final class IdleTopicTest extends Story {
 
         List<PartitionData> last = fetchFor(consumer, all, 12);
 
-        assertThat(last).allMatch(each -> each.highWatermark() == all.get(each.partitionIndex()).fetchOffset());
+        assertThat(last)
+                .allMatch(each ->
+                        each.highWatermark() == all.get(each.partitionIndex()).fetchOffset());
         assertThat(last.stream().mapToLong(PartitionData::highWatermark).sum()).isEqualTo(3_000);
         assertThat(questions[0]).as("at most two for each shard and fetch").isBetween(1, 2 * 4 * 24);
-        assertThat(sum(node -> node.counter("partitions_examined_total")) - examined).isLessThan(partitions);
+        assertThat(sum(node -> node.counter("partitions_examined_total")) - examined)
+                .isLessThan(partitions);
     }
 
     private PartitionData fetchFor(SimKafkaClient consumer, int seconds) {

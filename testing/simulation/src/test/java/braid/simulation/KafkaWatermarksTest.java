@@ -2,9 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.topic.TopicProtocol.ReadEnds;
-import braid.shard.ShardProtocol.Count;
 import braid.simulation.SimCluster.Plan;
+import braid.topic.TopicProtocol.ReadEnds;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

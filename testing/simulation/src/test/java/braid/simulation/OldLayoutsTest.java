@@ -2,10 +2,6 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.shard.ShardProtocol.Counted;
-import braid.shard.ShardProtocol.Count;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -14,11 +10,16 @@ import braid.model.Feed;
 import braid.model.HandOffIndex;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.protocol.GroupProtocol.Lag;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Counted;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,16 +78,37 @@ class OldLayoutsTest extends Story {
         start(3, 4, 400, 64);
         String key = keyOfStream(0);
 
-        assertThat(countsToShowAGroupBehind(50, i -> key, round -> move(key, round % 2)).sent).isLessThan(64 * 50 / 2);
+        assertThat(countsToShowAGroupBehind(50, i -> key, round -> move(key, round % 2)).sent)
+                .isLessThan(64 * 50 / 2);
     }
 
     @Test
     void theLagOfAGroupBehindManyResizesIsCountedAStepAtATime() {
         start(3, 4, 400, 64);
 
-        Counts counts = countsToShowAGroupBehind(80, i -> "key" + world.random().nextInt(), round -> cluster.operator.admin().resize("changes", round % 2 == 0 ? 64 : 40));
+        Counts counts = countsToShowAGroupBehind(
+                80,
+                i -> "key" + world.random().nextInt(),
+                round -> cluster.operator.admin().resize("changes", round % 2 == 0 ? 64 : 40));
 
         assertThat(counts.mostOpen).isBetween(1, 1_024);
+    }
+
+    @Test
+    void aGroupWhoseLagTakesTooLongToCountCanStillBeSought() {
+        start(3, 4, 400, 64);
+        world.await(cluster.operator.groups().checkpoints("old", "changes", Start.earliest()));
+        for (int round = 1; round <= 200; round++) {
+            world.await(cluster.operator.admin().resize("changes", round % 2 == 0 ? 64 : 40));
+        }
+        network.intercept(
+                (from, to, envelope, wire) -> wire.accept(envelope, envelope.message() instanceof Count ? 400_000 : 0));
+
+        assertThat(world.await(cluster.operator.groups().show("old")).streams())
+                .anyMatch(stream -> stream.lag().problem().contains("too many moves"));
+        assertThat(world.await(cluster.operator.groups().seek("old", Start.latest()))
+                        .streams())
+                .allMatch(stream -> stream.lag().equals(Lag.NONE));
     }
 
     private static final class Counts {
@@ -96,7 +118,8 @@ class OldLayoutsTest extends Story {
     }
 
     /** Also checks the lag, whose oldest change comes long after the checkpoints. */
-    private Counts countsToShowAGroupBehind(int rounds, IntFunction<String> keys, IntFunction<CompletableFuture<?>> reshape) {
+    private Counts countsToShowAGroupBehind(
+            int rounds, IntFunction<String> keys, IntFunction<CompletableFuture<?>> reshape) {
         world.await(cluster.operator.groups().checkpoints("old", "changes", Start.earliest()));
         pass(5);
         world.await(reshape.apply(1));
@@ -113,7 +136,9 @@ class OldLayoutsTest extends Story {
             wire.accept(envelope, 0);
         });
         long ageMillis = (world.nowMicros() - firstSavedAt) / 1_000;
-        var lags = world.await(cluster.operator.groups().show("old")).streams().stream().map(each -> each.lag()).toList();
+        var lags = world.await(cluster.operator.groups().show("old")).streams().stream()
+                .map(each -> each.lag())
+                .toList();
         assertThat(lags.stream().mapToLong(lag -> lag.changes()).sum()).isEqualTo(5L * (rounds - 1));
         assertThat(lags.stream().mapToLong(lag -> lag.millis()).max().orElseThrow())
                 .isBetween(ageMillis - 100, (world.nowMicros() - firstSavedAt) / 1_000 + 600);

@@ -36,7 +36,9 @@ final class QuietStreamsTest extends Story {
         long before = examined();
 
         long total = IntStream.range(0, STREAMS)
-                .mapToLong(stream -> world.await(cluster.operator.call(new FindOffset(changes.id(), stream, Goal.LATEST, 0))).changes())
+                .mapToLong(stream -> world.await(
+                                cluster.operator.call(new FindOffset(changes.id(), stream, Goal.LATEST, 0)))
+                        .changes())
                 .sum();
 
         assertThat(total).isEqualTo(IDLE);
