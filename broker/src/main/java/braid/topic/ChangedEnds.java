@@ -14,6 +14,7 @@ import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
 import braid.protocol.KafkaChecks.StreamEnd;
+import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.ReadEnds;
@@ -72,7 +73,7 @@ final class ChangedEnds {
 
     private CompletableFuture<Ends> count() {
         search(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
-        long trimmed = shard.logs().history().trimmedThrough();
+        long trimmed = ExpiryCheck.trimmedThrough(shard);
         return Futures.all(found).thenApply(changed -> new Ends(through, changed, trimmed, 0));
     }
 
