@@ -270,6 +270,20 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
     }
 
+    @ExpectedToFail
+    void aCommitBeyondTheEndSkipsNothingThoughTheClocksOfItsShardAreBehind() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        stallSecondPartition();
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-5)));
+        commit(TOPIC, "", 2, 4);
+        resume();
+        save(5, i -> keyOfStream(1));
+
+        assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).containsExactly(2L, 2L);
+    }
+
     @Test
     void commitOfMinusOneIsTheEndOfThatMoment() {
         start(3, SHARDS, 20, 2);
