@@ -75,10 +75,11 @@ final class SettingsEditor {
                     requireNonNullElse(asked.retentionMillis(), basis.retentionMillis()),
                     requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
                     requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
-            // A cluster in doubt keeps everything. Only the limits that the operator gives are vouched for.
+            // A cluster whose trims are paused keeps everything. Only the limits that the operator gives are vouched
+            // for.
             boolean givesLimits =
                     asked.retentionMillis() != null && (asked.retentionBytes() != null || !after.limitsSize());
-            ClusterSettings before = isInDoubt() && !givesLimits ? null : catalog.settings();
+            ClusterSettings before = mayBePaused() && !givesLimits ? null : catalog.settings();
             boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
             long fullest = census.reports().stream()
                     .mapToLong(Report::historyBytes)
@@ -125,7 +126,7 @@ final class SettingsEditor {
 
     private void change(Draft draft, ChangeSettings change) {
         ClusterSettings now = catalog.settings();
-        boolean asPreviewed = Objects.equals(now, change.before()) || (change.before() == null && isInDoubt());
+        boolean asPreviewed = Objects.equals(now, change.before()) || (change.before() == null && mayBePaused());
         if (!checked(change.after()).equals(now) && !asPreviewed) {
             throw new BraidException(
                     ErrorCode.CONFLICT, "The cluster's settings have changed since the preview. Look at them again.");
@@ -147,6 +148,15 @@ final class SettingsEditor {
         if (isInDoubt()) {
             draft.remove(Schema.DOUBT, "");
         }
+    }
+
+    /** Trims pause after a restore, and while the running nodes' files keep more than settings that no command has set. */
+    private boolean mayBePaused() {
+        Schema.Adopted adopted = catalog.get(Schema.SETTINGS, "");
+        return isInDoubt()
+                || (adopted != null
+                        && !adopted.commanded()
+                        && adopted.settings().keepLessThan(SettingsAdopter.mostOfTheFiles(catalog, context.config())));
     }
 
     private boolean isInDoubt() {

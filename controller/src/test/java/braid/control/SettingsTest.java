@@ -58,6 +58,24 @@ class SettingsTest {
     }
 
     @Test
+    void endingThePauseOfTrimsThatLongerFilesCauseCountsAsShortening() {
+        form(cluster, Policy.DEFAULT, Policy.DEFAULT, Policy.DEFAULT);
+        assertThat(cluster.await(admin.previewSettings(null, null, Duration.ofMinutes(1)))
+                        .shortens())
+                .isFalse();
+        restart(0, WEEK);
+        restart(1, WEEK);
+
+        SettingsChange change = cluster.await(admin.previewSettings(null, null, Duration.ofMinutes(1)));
+
+        assertThat(change.shortens()).isTrue();
+        cluster.await(admin.changeSettings(change));
+        assertThat(cluster.await(admin.previewSettings(null, null, Duration.ofMinutes(2)))
+                        .shortens())
+                .isFalse();
+    }
+
+    @Test
     void aPreviewCountsWhatAShorterRetentionThenRemoves() {
         List<String> old = form(cluster, WEEK, WEEK, WEEK);
         cluster.runFor(100_000);
