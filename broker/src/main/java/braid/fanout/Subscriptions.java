@@ -144,10 +144,7 @@ public final class Subscriptions {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
         }
         if (!view.existsIn(feed)) {
-            if (view.followsLayouts()
-                    && (request.lineage().hasEpoch()
-                            || context.catalog()
-                                    .wasRecoveredSince(request.lineage().recoveries(), Catalog.SHARD))) {
+            if (view.followsLayouts()) { // A client asks only for a stream that the cluster has told it of.
                 throw view.lostIn(feed);
             }
             throw new BraidException(

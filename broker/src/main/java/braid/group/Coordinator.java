@@ -8,12 +8,14 @@ import braid.model.Feed;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
+import braid.shard.LossJudge;
 import braid.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +37,8 @@ final class Coordinator {
 
     final String name;
     final GroupRegister register;
-    final Reports reports = new Reports();
+    final Reports reports;
     final KafkaWatch kafkaWatch = new KafkaWatch();
-    final KafkaLosses kafkaLosses;
     final StopRule stops;
     final Shard shard;
     private final NodeContext context;
@@ -59,13 +60,18 @@ final class Coordinator {
             TicketIssuer passes,
             GroupRoom room,
             DecodedGroups decoded,
-            FeedEnds ends) {
+            FeedEnds ends,
+            LossJudge judge) {
         this.context = context;
         this.passes = passes;
         this.shard = shard;
         this.name = name;
+        this.reports = new Reports(new ArrivalCheck(context, judge, () -> {
+            if (!stopped) {
+                react();
+            }
+        }));
         this.stops = new StopRule(context.catalog(), name);
-        this.kafkaLosses = new KafkaLosses(context.catalog(), shard.id());
         this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
         this.uncommitted = new UncommittedWatch(context.loop(), context.catalog(), ends, stops);
         matchStored();
@@ -74,11 +80,12 @@ final class Coordinator {
     GroupTicket ticket() {
         long lostAfter = Losses.groupsLostAfter(shard, context.catalog());
         GroupRecord group = register.stored();
-        boolean hasNews = group == null
-                ? lostAfter != GroupTicket.NOTHING_LOST
-                : group.kind() == Kind.KAFKA && kafkaLosses.isOwedANotice(group.kafka());
+        GroupRecord judged = group != null ? group : stops.created(GroupRecord.ofKafka("", KafkaGroup.NONE));
         return new GroupTicket(
-                register.revision(), passes.of(shard, name), lostAfter, hasNews ? kafkaLosses.last() : 0);
+                register.revision(),
+                passes.of(shard, name),
+                lostAfter,
+                judged.kind() == Kind.KAFKA && stops.isStopped(judged));
     }
 
     /** Returns an edited group, unless the edit changes it and its ticket is void. */
@@ -210,9 +217,12 @@ final class Coordinator {
     /** Answers once the reports are durable. A write also shows whether a member is truly unknown. */
     private CompletableFuture<Synced> syncAfterWrite(Sync sync, List<Report> taken) {
         boolean leaving = sync.purpose() == Purpose.LEAVE;
-        return register.edit(group -> leaving && group != null ? without(sync.member(), group) : group)
+        return register.edit(group -> group == null ? null : editedFor(sync, group))
                 .thenApply(written -> {
                     GroupRecord group = register.stored();
+                    if (sync.purpose() == Purpose.READ) {
+                        stops.requireNotStopped(group);
+                    }
                     // Only a forced recovery can put a worker ahead of the register.
                     boolean ahead = sync.revision() > register.revision();
                     if (group == null || ahead || (!leaving && group.member(sync.member()) == null)) {
@@ -225,6 +235,15 @@ final class Coordinator {
                 });
     }
 
+    /** A worker that reads by pages keeps no cursor: it may leave, or ask for the next, with one in hand. */
+    private GroupRecord editedFor(Sync sync, GroupRecord group) {
+        return switch (sync.purpose()) {
+            case LEAVE -> without(sync.member(), group);
+            case READ -> stops.isStopped(group) ? group : stops.withOtherReaders(group);
+            case LISTEN, COMMIT -> group;
+        };
+    }
+
     /** A late copy of its join must not bring the member back. */
     private GroupRecord without(long member, GroupRecord group) {
         passes.revoke(name);
@@ -234,7 +253,7 @@ final class Coordinator {
     /** Brings a draft up to date with the reports, the silent members and the feed. */
     private @Nullable GroupRecord tidy(@Nullable GroupRecord draft) {
         if (draft == null || draft.kind() == Kind.KAFKA) {
-            return draft == null ? null : kafkaLosses.removeIfMustJoinAgain(kafkaWatch.removeIfOverdue(draft));
+            return draft == null ? null : emptiedIfStopped(kafkaWatch.removeIfOverdue(draft));
         }
         GroupRecord group = withReports(draft);
         for (long silent : sessions.expiredIn(group)) {
@@ -258,6 +277,9 @@ final class Coordinator {
 
     /** Its workers are fenced, and hear why when they join anew. So none of them keeps an operator from moving the group. */
     private GroupRecord emptiedIfStopped(GroupRecord group) {
+        if (group.kind() == Kind.KAFKA) {
+            return KafkaWatch.hasMembers(group) && stops.isStopped(group) ? KafkaWatch.emptied(group) : group;
+        }
         return stops.isStopped(group)
                 ? group.withMembers(List.of())
                         .withSeats(group.seats().stream().map(Seat::vacated).toList())

@@ -28,7 +28,11 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
             implements ToShard<Message> {}
 
     @Tag(201)
-    public record ListInShard(int shard) implements ToShard<GroupList> {}
+    public record ListInShard(int shard, int recoveries) implements ToShard<GroupList> {
+        public ListInShard(int shard) {
+            this(shard, 0);
+        }
+    }
 
     /** Asks for the stamp up to which retention has trimmed a shard. */
     @Tag(480)

@@ -3,6 +3,7 @@ package braid.group;
 import braid.host.Loop;
 import braid.model.Feed;
 import braid.peer.NodeContext;
+import braid.shard.LossJudge;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -28,6 +29,7 @@ final class Coordinators implements Shards.Observer {
     private final PacedTasks chores;
     private final GroupRoom room;
     private final FeedEnds ends;
+    private final LossJudge judge;
     private final DecodedGroups decoded;
     private Loop.@Nullable Timer ticker;
 
@@ -36,6 +38,7 @@ final class Coordinators implements Shards.Observer {
         this.shards = shards;
         this.chores = new PacedTasks(context.loop());
         this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
+        this.judge = new LossJudge(context.catalog(), context.leaders());
         this.room = new GroupRoom(context, shards);
         this.decoded = new DecodedGroups(context.host().heapBytes());
     }
@@ -76,7 +79,7 @@ final class Coordinators implements Shards.Observer {
             ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
         }
         return byGroup.computeIfAbsent(
-                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends));
+                group, name -> new Coordinator(context, shard, name, passes, room, decoded, ends, judge));
     }
 
     private void startIfNeeded(Shard shard, String group) {

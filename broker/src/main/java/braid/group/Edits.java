@@ -17,7 +17,6 @@ import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
-import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -112,17 +111,17 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, KafkaLosses losses) {
+            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, StopRule stops) {
         String name = write.group();
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
-        if (write.notice() != Notice.GIVEN) {
-            losses.requireMayGoOn(present);
+        if (!write.evenIfStopped()) {
+            stops.requireNotStopped(present);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup value =
-                write.value().after(now).withKnownLoss(losses.knownAfter(present, write.value(), write.notice()));
+        KafkaGroup next = write.value().after(now);
+        KafkaGroup value = write.evenIfStopped() ? next.withKnownLoss(now.knownLoss()) : stops.cleared(next);
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
         }

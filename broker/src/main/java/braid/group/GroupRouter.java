@@ -70,7 +70,7 @@ public final class GroupRouter {
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
         groups.passAndMeasure(DropGroup.class);
-        context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list.firstShard()));
+        context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));
     }
 
     /** Returns the shard that keeps a group. */
@@ -98,11 +98,11 @@ public final class GroupRouter {
                 .call(new Forward(shardOf(request.group(), shards()), tokens.apply(link), request, false));
     }
 
-    private CompletableFuture<GroupList> list(int firstShard) {
+    private CompletableFuture<GroupList> list(ListGroups request) {
         context.leaders().requireRoom();
-        int first = Math.max(0, Math.min(firstShard, shards()));
+        int first = Math.max(0, Math.min(request.firstShard(), shards()));
         return Futures.all(IntStream.range(first, Math.min(first + SHARDS_A_PAGE, shards()))
-                        .mapToObj(shard -> context.leaders().call(new ListInShard(shard)))
+                        .mapToObj(shard -> context.leaders().call(new ListInShard(shard, request.recoveries())))
                         .toList())
                 .thenApply(lists -> {
                     List<GroupSummary> groups = new ArrayList<>();

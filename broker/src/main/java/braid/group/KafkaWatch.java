@@ -34,10 +34,14 @@ final class KafkaWatch {
                 && group.kafka().members().stream().allMatch(member -> silentMillis > sessionOf(member) + GRACE_MILLIS);
     }
 
-    /** The new revision makes a frontend that remembers the members read the group again. */
     GroupRecord removeIfOverdue(GroupRecord group) {
+        return isOverdue(group) ? emptied(group) : group;
+    }
+
+    /** The new revision makes a frontend that remembers the members read the group again. */
+    static GroupRecord emptied(GroupRecord group) {
         KafkaGroup kafka = group.kafka();
-        return isOverdue(group) ? GroupRecord.ofKafka(group.owner(), kafka.next(List.of(), kafka.offsets())) : group;
+        return GroupRecord.ofKafka(group.owner(), kafka.next(List.of(), kafka.offsets()));
     }
 
     private static long sessionOf(KafkaMember member) {

@@ -25,13 +25,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A giver has arrived once its progress to the hand-off cannot be taken back. A checkpoint cannot, once durable. A
  * cursor in the workers' database can, if that is restored, and the only sign is that a stream is opened again. So
  * every grant voids all reports of own cursors: one counts only if its worker had heard of the group's last grant.
+ * Nor does one count whose history the cluster has lost.
  */
 final class Reports {
     private record Heard(long member, long revision, Report report) {}
 
+    private final ArrivalCheck arrivals;
     private final Map<Integer, Heard> byStream = new TreeMap<>();
     private List<Seat> searchedSeats = List.of();
     private long lastEpoch;
+
+    Reports(ArrivalCheck arrivals) {
+        this.arrivals = arrivals;
+    }
 
     /** Takes a worker's reports on the streams that it holds. */
     void hear(GroupRecord group, Sync sync) {
@@ -171,7 +177,8 @@ final class Reports {
                 && heard.revision > lastGrant
                 && heard.report.epoch() == seat.epoch()
                 && heard.report.done() != null
-                && !heard.report.done().position().isBefore(arrival);
+                && !heard.report.done().position().isBefore(arrival)
+                && arrivals.hasSurvived(heard.report.done());
     }
 
     private static long layoutAfter(Seat seat, Feed feed) {

@@ -65,7 +65,10 @@ final class Requests {
         pages.serve(shards);
         shards.serve(Forward.class, (shard, forward) -> answer(shard, forward).thenApply(Message.class::cast));
         shards.serve(
-                ListInShard.class, (shard, list) -> shard.close(Stamps.NONE).thenApply(current -> list(shard)));
+                ListInShard.class,
+                (shard, list) -> learnOf(list.recoveries())
+                        .thenCompose(fresh -> shard.close(Stamps.NONE))
+                        .thenApply(current -> list(shard)));
     }
 
     private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {
@@ -97,7 +100,9 @@ final class Requests {
                     .thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
         }
         if (request instanceof Sync sync) {
-            return losses.check(coordinator, sync)
+            return coordinator
+                    .sessions
+                    .keepWhile(sync.member(), losses.check(coordinator, sync))
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
                             ? coordinator
                                     .onToldOfLoss(sync)
@@ -138,14 +143,16 @@ final class Requests {
         });
     }
 
+    private CompletableFuture<Void> learnOf(int recoveries) {
+        Catalog catalog = context.catalog();
+        return recoveries > catalog.recoveries().size() ? catalog.refresh() : CompletableFuture.completedFuture(null);
+    }
+
     /** A consumer can see a resize or a recovery before this node's copy of the catalog does. */
     private CompletableFuture<Feed> feedOf(Advance advance) {
         Catalog catalog = context.catalog();
-        CompletableFuture<?> current =
-                advance.recoveries() > catalog.recoveries().size()
-                        ? catalog.refresh()
-                        : CompletableFuture.completedFuture(null);
-        return current.thenCompose(fresh -> catalog.requireFeed(advance.feed()))
+        return learnOf(advance.recoveries())
+                .thenCompose(fresh -> catalog.requireFeed(advance.feed()))
                 .thenCompose(feed -> advance.done().stream()
                                 .allMatch(done -> done.stream() < feed.homes().size())
                         ? CompletableFuture.completedFuture(feed)
@@ -178,7 +185,7 @@ final class Requests {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.kafkaLosses);
+                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.stops);
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
                     if (group == null) {
@@ -186,16 +193,18 @@ final class Requests {
                     }
                     return group == null ? coordinator.ifInTime(write.ticket(), null, next) : next;
                 })
-                .thenApply(done -> written.get(0));
+                .thenApply(done -> {
+                    coordinator.stops.requireNotStopped(coordinator.register.stored());
+                    return written.get(0);
+                });
     }
 
     private static CompletableFuture<Done> keepKafka(Coordinator coordinator, GroupAuthorizer permit) {
         coordinator.kafkaWatch.onHeard();
         GroupRecord stored = coordinator.register.stored();
-        return stored != null && KafkaWatch.hasMembers(stored) && !coordinator.kafkaLosses.mustJoinAgain(stored.kafka())
+        return stored != null && KafkaWatch.hasMembers(stored) && !coordinator.stops.isStopped(stored)
                 ? CompletableFuture.completedFuture(new Done())
                 : read(coordinator, permit, group -> {
-                    coordinator.kafkaLosses.requireMayGoOn(group);
                     if (!KafkaWatch.hasMembers(group)) {
                         throw new BraidException(
                                 ErrorCode.FENCED, "Group '" + coordinator.name + "' has lost its members.");

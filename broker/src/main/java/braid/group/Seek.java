@@ -27,7 +27,8 @@ final class Seek {
 
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
         GroupRecord group = new StopRule(catalog, seek.group()).resumed(Edits.inactive(present, seek.group()));
-        if (!seek.offsets().isEmpty()) {
+        boolean movesNoCursor = seek.all() == null && seek.cursors().isEmpty();
+        if (!seek.offsets().isEmpty() || (group.kind() == Kind.KAFKA && movesNoCursor)) {
             Edits.checkKind(group, seek.group(), Kind.KAFKA);
             return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));
         }
@@ -63,6 +64,7 @@ final class Seek {
     static boolean isNoMove(GroupRecord before, GroupRecord after) {
         return before.kind() == Kind.KAFKA
                 ? before.kafka().offsets().equals(after.kafka().offsets())
+                        && before.kafka().knownLoss() == after.kafka().knownLoss()
                 : before.equals(after);
     }
 

@@ -90,6 +90,22 @@ final class Sessions {
         session.answer();
     }
 
+    /**
+     * Stops a member's clocks while its cursors are checked for a loss. It is not silent, and a successor would apply newer changes on top
+     * of any lost ones that it has processed.
+     */
+    CompletableFuture<Void> keepWhile(long member, CompletableFuture<Void> check) {
+        Session session = byMember.get(member);
+        if (session == null || (check.isDone() && !check.isCompletedExceptionally())) {
+            return check;
+        }
+        session.checks++;
+        return check.whenComplete((sound, failure) -> {
+            session.checks--;
+            session.silentTicks = 0;
+        });
+    }
+
     /** Returns whether a stream is with a member that may have died before this one came, and so may yet fall to it. */
     boolean mayInherit(GroupRecord group, long member) {
         Session own = byMember.get(member);
@@ -124,6 +140,9 @@ final class Sessions {
     /** Counts a tick. An answer makes a worker ask again, so answering the quiet ones is the heartbeat. */
     void tick() {
         byMember.forEach((member, session) -> {
+            if (session.checks > 0) {
+                return;
+            }
             session.contestedTicks = contested.contains(member) ? session.contestedTicks + 1 : 0;
             if (++session.silentTicks >= Math.min(MAX_PARKED_TICKS, session.allowedTicks / 4)) {
                 session.answer();
@@ -178,6 +197,7 @@ final class Sessions {
         final long requestsBefore = requests;
         long lastRequest;
         int silentTicks;
+        int checks;
         int contestedTicks;
         boolean checked;
 

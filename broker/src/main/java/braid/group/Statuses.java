@@ -37,13 +37,17 @@ final class Statuses {
     }
 
     static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
+        boolean stopped = new StopRule(catalog, name).isStopped(stored);
         if (stored.kind() == Kind.KAFKA) {
-            return new GroupStatus(stored.summary(name), ofKafka(stored.kafka(), catalog));
+            return new GroupStatus(
+                    stored.summary(name).withStopped(stopped),
+                    ofKafka(stored.kafka(), catalog).stream()
+                            .map(stream -> stopped ? stream.with(STOPPED) : stream)
+                            .toList());
         }
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
         GroupRecord group = reports.applyTo(feed == null ? stored : stored.withSeats(stored.seatsFor(feed)));
-        boolean stopped = new StopRule(catalog, name).isStopped(stored);
         Lag lag = stopped ? STOPPED : Lag.NONE;
         List<StreamStatus> streams = new ArrayList<>();
         for (int stream = 0; stream < group.seats().size(); stream++) {

@@ -7,15 +7,20 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a group is stopped: a restore or a forced recovery may have lost changes of its feed, and the group cannot show that
  * everyone who was given those will find out by a cursor. A stopped group serves nobody until an operator resumes or moves it.
+ *
+ * <p>Kafka's consumers, HTTP workers and readers that are no workers go back to their group's checkpoints without a word, so their groups
+ * can never show that.
  *
  * <p>A group with its own cursors never stops. Those are saved with the changes, and the next worker's read checks them.
  */
@@ -60,32 +65,52 @@ final class StopRule {
         boolean mayBeLost = catalog.recoveriesWithGroupsInDoubt().stream().anyMatch(this::mayHaveTakenBackTheRecord);
         int cleared =
                 mayBeLost ? catalog.recoveriesAccepted() : catalog.recoveries().size();
-        return canStop(group) ? group.with(group.uncommitted().clearedOf(catalog.checksumOfRecovery(cleared))) : group;
+        int checksum = catalog.checksumOfRecovery(cleared);
+        return switch (group.kind()) {
+            case CHECKPOINTS, WHOLE_FEED -> group.with(group.uncommitted().clearedOf(checksum));
+            case KAFKA -> GroupRecord.ofKafka(group.owner(), group.kafka().withKnownLoss(checksum));
+            case OWN_CURSORS -> group;
+        };
     }
 
-    /** Notes the first reader that is no worker, in a group that is not stopped. Earlier losses took nothing from that reader. */
+    /** Clears a Kafka group of the losses so far, which took nothing from it in the topics that it may yet add. */
+    KafkaGroup cleared(KafkaGroup group) {
+        return group.withKnownLoss(UncommittedWork.lastRecoveryIn(catalog));
+    }
+
+    /**
+     * Notes the first reader that keeps no cursor, in a group that is not stopped. Earlier losses took nothing from that reader, but
+     * may have from a worker that has not been heard since.
+     */
     GroupRecord withOtherReaders(GroupRecord group) {
         UncommittedWork work = group.uncommitted();
-        return group.kind() != Kind.CHECKPOINTS || work.hasOtherReaders()
-                ? group
-                : group.with(work.withOtherReaders().clearedOf(UncommittedWork.lastRecoveryIn(catalog)));
+        if (group.kind() != Kind.CHECKPOINTS || work.hasOtherReaders()) {
+            return group;
+        }
+        int last = UncommittedWork.lastRecoveryIn(catalog);
+        boolean allChecked = work.members().stream().allMatch(member -> member.lastRecovery() == last);
+        return group.with(work.withOtherReaders().clearedOf(allChecked ? last : work.clearedThrough()));
     }
 
     /** Lets a stopped group go on. */
     GroupRecord resumed(GroupRecord group) {
-        return isStopped(group)
-                ? group.with(group.uncommitted()
-                        .resumedAfter(UncommittedWork.lastRecoveryIn(catalog), group.kind() == Kind.CHECKPOINTS))
-                : group;
+        if (!isStopped(group)) {
+            return group;
+        }
+        return group.kind() == Kind.KAFKA
+                ? GroupRecord.ofKafka(group.owner(), cleared(group.kafka()))
+                : group.with(group.uncommitted()
+                        .resumedAfter(UncommittedWork.lastRecoveryIn(catalog), group.kind() == Kind.CHECKPOINTS));
     }
 
     private @Nullable Stop stopOf(GroupRecord group) {
         Feed feed = catalog.feed(group.feed().id());
-        if (losses().isEmpty() || !canStop(group) || feed == null) {
+        boolean isKafka = group.kind() == Kind.KAFKA;
+        if (losses().isEmpty() || group.kind() == Kind.OWN_CURSORS || (feed == null && !isKafka)) {
             return null;
         }
         UncommittedWork work = group.uncommitted();
-        List<Recovery> uncleared = lossesAfter(work.clearedThrough());
+        List<Recovery> uncleared = lossesAfter(isKafka ? group.kafka().knownLoss() : work.clearedThrough());
         if (uncleared.isEmpty()) {
             return null;
         }
@@ -93,7 +118,11 @@ final class StopRule {
         Abandoned abandoned = work.abandoned();
         List<Recovery> sinceAbandoned = abandoned == null ? List.of() : lossesAfter(abandoned.lastRecovery());
         BitSet shards = new BitSet();
-        feed.markShards(feed.layout(), stream -> shards);
+        (feed != null ? Stream.of(feed) : topicsOf(group))
+                .forEach(each -> each.markShards(each.layout(), stream -> shards));
+        if (isKafka && mayHaveGoneBack) { // It may have had more topics.
+            shards.set(0, catalog.shards());
+        }
         for (Recovery loss : uncleared) {
             long kept = shards.stream()
                     .filter(loss::concerns)
@@ -105,8 +134,8 @@ final class StopRule {
             }
             if (mayHaveGoneBack) {
                 return new Stop(loss, "its own record of its workers may have been lost too");
-            } else if (group.kind() == Kind.WHOLE_FEED || work.hasOtherReaders()) {
-                return new Stop(loss, "it has readers that are not workers");
+            } else if (feed == null || group.kind() == Kind.WHOLE_FEED || work.hasOtherReaders()) {
+                return new Stop(loss, "its readers cannot show how far they had come");
             } else if (abandoned != null && kept < abandoned.through() && sinceAbandoned.contains(loss)) {
                 return new Stop(loss, "a worker dropped out without a last commit");
             } else if (reachedAHandOffAfter(
@@ -151,7 +180,9 @@ final class StopRule {
         return losses().contains(recovery) && recovery.concerns(GroupRouter.shardOf(name, catalog.shards()));
     }
 
-    private static boolean canStop(GroupRecord group) {
-        return group.kind() == Kind.CHECKPOINTS || group.kind() == Kind.WHOLE_FEED;
+    private Stream<Feed> topicsOf(GroupRecord group) {
+        return Stream.concat(group.kafka().begun().stream(), group.summary(name).feeds().stream())
+                .distinct()
+                .flatMap(topic -> Stream.ofNullable(catalog.feed(topic)));
     }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks at groups and manages them. A seek or a drop, and its preview, is refused while the group has workers. */
@@ -70,14 +71,19 @@ public final class Groups {
     }
 
     public CompletableFuture<List<GroupSummary>> list() {
-        return listFrom(0, new ArrayList<>());
+        return listAfter(0);
     }
 
-    private CompletableFuture<List<GroupSummary>> listFrom(int shard, List<GroupSummary> found) {
-        return client.call(new ListGroups(shard)).thenCompose(page -> {
+    /** For a frontend, which must not miss a group that one of so many recoveries has stopped. */
+    public CompletableFuture<List<GroupSummary>> listAfter(int recoveries) {
+        return listFrom(0, recoveries, new ArrayList<>());
+    }
+
+    private CompletableFuture<List<GroupSummary>> listFrom(int shard, int recoveries, List<GroupSummary> found) {
+        return client.call(new ListGroups(shard, recoveries)).thenCompose(page -> {
             found.addAll(page.groups());
             return page.nextShard() > 0
-                    ? listFrom(page.nextShard(), found)
+                    ? listFrom(page.nextShard(), recoveries, found)
                     : CompletableFuture.completedFuture(found.stream()
                             .sorted(Comparator.comparing(GroupSummary::name))
                             .toList());
@@ -109,7 +115,7 @@ public final class Groups {
 
     /**
      * Lets a group that a restore or a forced recovery has stopped go on from its checkpoints, and leaves any other as it is. Fails with
-     * {@code CURSOR_UNSAFE} if a checkpoint itself was lost, since only a seek can replace that.
+     * {@code CURSOR_UNSAFE} if a checkpoint itself was lost, since only a seek can replace that. A lost Kafka offset fails at its fetch.
      */
     public CompletableFuture<GroupStatus> resume(String group) {
         return show(group).thenCompose(status -> {
@@ -117,9 +123,9 @@ public final class Groups {
                 return CompletableFuture.completedFuture(status);
             }
             List<Cursor> checkpoints = status.streams().stream()
-                    .map(stream -> requireNonNull(stream.cursor()))
+                    .flatMap(stream -> Stream.ofNullable(stream.cursor()))
                     .toList();
-            long feed = checkpoints.get(0).feedIdentity();
+            long feed = checkpoints.isEmpty() ? 0 : checkpoints.get(0).feedIdentity();
             return change(
                     group,
                     ticket -> new SeekGroup(group, feed, null, List.of(), List.of(), checkpoints, false, ticket));

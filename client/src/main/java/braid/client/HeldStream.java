@@ -28,6 +28,10 @@ final class HeldStream {
      */
     boolean isUnconfirmed;
 
+    /** The checkpoint that the group last named. Null if the workers keep their own cursors. */
+    @Nullable
+    Cursor saved;
+
     private final ArrayDeque<Position> unreportedArrivals = new ArrayDeque<>();
     private @Nullable Cursor delivered;
     private @Nullable Cursor done;
@@ -76,6 +80,21 @@ final class HeldStream {
 
     boolean isDeliveredThrough(long stamp) {
         return delivered != null && delivered.position().completeStamp() >= stamp;
+    }
+
+    /** Returns how far it is done, if that covers a change which the checkpoint does not. */
+    @Nullable
+    Cursor unsaved() {
+        return saved != null
+                        && done != null
+                        && done.compareTo(saved) > 0
+                        && saved.position().completeStamp() < busyThrough
+                ? done
+                : null;
+    }
+
+    boolean isDoneThrough(Cursor cursor) {
+        return done != null && done.compareTo(cursor) >= 0;
     }
 
     Report report() {

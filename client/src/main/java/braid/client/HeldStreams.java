@@ -28,6 +28,9 @@ final class HeldStreams {
     /** What the consumer is reading, which may include streams that have just been taken away. */
     private final Map<Integer, HeldStream> open = new TreeMap<>();
 
+    /** By stream, what was done and not saved when the group took the stream away, until a commit has failed for it. */
+    private final Map<Integer, Cursor> unsaved = new TreeMap<>();
+
     private int streamsKnown;
     private int streamsInGroup;
     private boolean moreToCome = true;
@@ -54,6 +57,9 @@ final class HeldStreams {
     }
 
     synchronized void fenceAll() {
+        granted.values().stream()
+                .filter(holding -> holding.tenure == Tenure.RELEASED)
+                .forEach(this::noteUnsaved);
         List.copyOf(granted.values()).forEach(this::fence);
         moreToCome = true;
     }
@@ -66,8 +72,28 @@ final class HeldStreams {
         return streamsKnown;
     }
 
+    /** Notes that a commit of these has failed, so that no later one fails for those that have gone. */
+    synchronized void onCommitFailed(List<HeldStream> some) {
+        for (HeldStream holding : some) {
+            if (holding.fenced) {
+                holding.saved = null;
+                unsaved.remove(holding.grant.stream());
+            }
+        }
+    }
+
     synchronized boolean isAnyFenced(List<HeldStream> some) {
         return some.stream().anyMatch(holding -> holding.fenced);
+    }
+
+    /** Returns, once, that progress has gone with a stream, and has not been made again. */
+    synchronized boolean takeLostProgress() {
+        boolean isLost = unsaved.values().stream().anyMatch(done -> {
+            HeldStream regained = open.get(done.stream());
+            return regained == null || !regained.isDoneThrough(done);
+        });
+        unsaved.clear();
+        return isLost;
     }
 
     synchronized @Nullable Chore nextChore() {
@@ -91,10 +117,14 @@ final class HeldStreams {
     synchronized void onOpened(HeldStream holding, Subscription subscription, Cursor start, boolean isOwn) {
         holding.onOpened(subscription, start);
         holding.isUnconfirmed = isOwn;
+        holding.saved = isOwn ? null : start;
         open.put(holding.grant.stream(), holding);
     }
 
     synchronized void onClosed(HeldStream holding) {
+        if (holding.fenced) {
+            noteUnsaved(holding);
+        }
         open.remove(holding.grant.stream());
         holding.tenure = Tenure.RELEASED;
         holding.waitingAt = null;
@@ -147,12 +177,22 @@ final class HeldStreams {
             granted.put(grant.stream(), holding);
             choresMayBeDue = true;
         }
+        if (holding.saved != null) {
+            holding.saved = grant.start();
+        }
         if (grant.revoked() && holding.tenure == Tenure.HELD) {
             holding.tenure = Tenure.REVOKED;
             choresMayBeDue = true;
         }
         if (holding.waitingAt != null && holding.waitingAt.stamp() == grant.mayPass()) {
             pass(holding);
+        }
+    }
+
+    private void noteUnsaved(HeldStream holding) {
+        Cursor done = holding.unsaved();
+        if (done != null) {
+            unsaved.merge(done.stream(), done, (earlier, later) -> earlier.compareTo(later) > 0 ? earlier : later);
         }
     }
 

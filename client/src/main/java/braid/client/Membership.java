@@ -102,7 +102,11 @@ final class Membership {
     CompletableFuture<Void> commit(List<HeldStream> held) {
         if (left != null) {
             return left; // The leave commits all that is done.
+        } else if (!leaving && holdings.takeLostProgress()) {
+            acknowledgeLoss();
+            return CompletableFuture.failedFuture(ended != null ? ended : fenced());
         } else if (!joined) {
+            holdings.onCommitFailed(held);
             if (!leaving && !held.isEmpty()) {
                 acknowledgeLoss();
             }
@@ -259,6 +263,7 @@ final class Membership {
             if (failure == null) {
                 commit.result.complete(null);
             } else {
+                holdings.onCommitFailed(commit.held);
                 commit.result.completeExceptionally(failure);
             }
         }

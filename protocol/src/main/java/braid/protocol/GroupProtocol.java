@@ -43,21 +43,17 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *     request is then {@code FENCED}, and a sender that still waits gets another.
      * @param lostAfter a stamp after which a recovery or a restore may have lost what the group stored, the group itself
      *     included, until an operator accepts new groups; otherwise {@link #NOTHING_LOST}
-     * @param news if a Kafka group of this name is yet to be told of a loss, the checksum of the last recovery; otherwise 0
+     * @param stopsKafkaGroup whether a Kafka group of this name is stopped by a loss, or would be as soon as it was made
      */
     @Tag(195)
-    public record GroupTicket(long revision, long pass, long lostAfter, int news) implements Message {
+    public record GroupTicket(long revision, long pass, long lostAfter, boolean stopsKafkaGroup) implements Message {
         public static final long NOTHING_LOST = Long.MAX_VALUE;
 
         /** Enough for a request that changes nothing. */
-        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST, 0);
+        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST, false);
 
         public GroupTicket withRevision(long other) {
-            return new GroupTicket(other, pass, lostAfter, news);
-        }
-
-        public boolean hasNews() {
-            return news != 0;
+            return new GroupTicket(other, pass, lostAfter, stopsKafkaGroup);
         }
 
         public boolean mayBeOfALostGroup() {
@@ -247,9 +243,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for the groups of as many shards, from this one on, as fit in a reply. */
+    /** Asks for the groups of as many shards, from this one on, as fit in a reply. They are judged by at least so many recoveries. */
     @Tag(183)
-    public record ListGroups(int firstShard) implements Request<GroupList> {}
+    public record ListGroups(int firstShard, int recoveries) implements Request<GroupList> {}
 
     /** Some groups, in no order, and the shard from which to ask for the rest, or 0 if there are none. */
     @Tag(184)
@@ -377,24 +373,16 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     /**
      * Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. Only a new group needs a ticket.
+     * A stopped group gets {@code CURSOR_UNSAFE}, and so does one that is stopped as it is made.
+     *
+     * @param evenIfStopped for a write that only notes what the group may have lost, and ends no stop
      */
     @Tag(190)
-    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket, Notice notice)
+    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket, boolean evenIfStopped)
             implements Request<KafkaGroup>, ToGroup {
         public WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket) {
-            this(group, value, ticket, Notice.NONE);
+            this(group, value, ticket, false);
         }
-    }
-
-    /** What a write of a Kafka group shows about its {@linkplain GroupTicket#news news}. A later one outweighs an earlier. */
-    public enum Notice {
-        NONE,
-        /** The group is made by a refused join, whose answer may not arrive. */
-        OWED,
-        /** The offsets may show that the group has read nothing that was lost. */
-        COMMIT,
-        /** A member has had the error. */
-        GIVEN
     }
 
     /** Says that a frontend is watching over a Kafka group's members. {@code FENCED} if the group has none. */
@@ -406,11 +394,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision 0 if there is no such group. None comes twice, also after a drop.
      * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
-     * @param knownLoss the checksum of the last recovery or restore that the group is aware of, or 0. The
+     * @param knownLoss the checksum of the last recovery or restore that does not stop the group, or 0. The
      *     coordinator keeps it, whatever a frontend writes.
      * @param begun the topics that it has been given, also those in which it has no offset
      * @param hadProgress whether only earlier revisions had an offset above 0. The coordinator keeps that too.
-     * @param forgottenBefore a stamp above all that its members had read when they last forgot their offsets, in a join
+     * @param forgottenBefore unused: it keeps the place of a field that earlier releases stored
      * @param countsAsLost whether it was refused while it might be a lost group, and has committed no progress
      */
     @Tag(191)

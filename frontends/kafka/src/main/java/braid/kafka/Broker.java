@@ -29,7 +29,6 @@ final class Broker {
     final CoordinatorLocator directory;
     final BatchCache cache;
     final KafkaCoordinator coordinator;
-    final LossNotices lossNotices;
 
     final MemoryBudget budget;
     final Lookups lookups;
@@ -56,7 +55,6 @@ final class Broker {
         this.complaints = new RefusalLog(loop);
         this.directory = new CoordinatorLocator(loop, own.client, context.nodeId());
         this.cache = new BatchCache(this);
-        this.lossNotices = new LossNotices(loop);
         this.coordinator = new KafkaCoordinator(loop, directory);
         loop.every(SWEEP_MICROS, this::sweep);
         context.onTroubleChange(() -> {

@@ -45,6 +45,7 @@ final class Caller implements Callers.Caller {
     final PlainSessions sessions;
     final ShardSpace rooms;
     final Outages outages;
+    final StoppedReaders stoppedReaders;
     final String owner;
 
     /** Whether the cluster has let it read a group. Until then it must not use one that another token has brought into memory. */
@@ -71,6 +72,7 @@ final class Caller implements Callers.Caller {
         this.sessions = new PlainSessions(loop, sender);
         this.outbox = new Outbox(context, client);
         this.rooms = new ShardSpace(loop, client);
+        this.stoppedReaders = new StoppedReaders(context, client);
         this.outages = new Outages(loop, this);
     }
 

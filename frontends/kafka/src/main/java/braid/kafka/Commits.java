@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -82,11 +81,13 @@ final class Commits {
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
         call.requireFew(
                 Objects.requireNonNullElse(call.request().topics(), List.of()), topic -> topic.partitionIndexes());
+        String group = call.request().groupId();
         return KafkaErrors.orElse(
-                call.caller()
-                        .client
-                        .call(new ReadKafkaGroup(call.request().groupId()))
-                        .thenCompose(record -> answer(call, record)),
+                ticketFor(call)
+                        .thenCompose(ticket -> call.caller()
+                                .client
+                                .call(new ReadKafkaGroup(group))
+                                .thenCompose(record -> answer(call, record, ticket))),
                 why -> why.isRetryable() && call.version() >= 7 && !call.isFromJava()
                         // librdkafka asks again on no other error, and would leave its partitions unread.
                         ? refuse(call.request(), Errors.UNSTABLE_OFFSET_COMMIT)
@@ -245,10 +246,11 @@ final class Commits {
         return call.changingGroup(
                 request.groupId(),
                 stored -> {
-                    if (call.connection().refusesCommits) {
-                        // It joins again, and so reads again the record that its client drops with this error.
-                        stored.group.leave(request.memberId(), request.groupInstanceId());
-                        return completedFuture(Errors.TOPIC_AUTHORIZATION_FAILED);
+                    if (stored.mayBeALostOne()) {
+                        List<String> topics =
+                                offsets.stream().map(KafkaOffset::feed).toList();
+                        return StopCheck.ticketUnlessStopped(call.caller(), request.groupId(), topics)
+                                .thenApply(acceptedSince -> Errors.NOT_COORDINATOR);
                     }
                     Errors error = stored.group.mayCommit(
                             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
@@ -259,7 +261,10 @@ final class Commits {
                             .map(offset -> withOrigin(call, stored, offset))
                             .toList();
                     if (traced.equals(offsets)) {
-                        CompletableFuture<Void> written = stored.commit(offsets);
+                        CompletableFuture<Void> written = stored.keep(offsets);
+                        if (!isMember(call)) {
+                            stored.group.onCommitBy(StoppedReaders.consumerOf(call));
+                        }
                         if (line != null && !isMember(call)) {
                             stored.group.begin(
                                     offsets.stream().map(KafkaOffset::feed).toList(), line);
@@ -307,7 +312,7 @@ final class Commits {
     }
 
     private static CompletableFuture<OffsetFetchResponseData> answer(
-            Call<OffsetFetchRequestData> call, KafkaGroup record) {
+            Call<OffsetFetchRequestData> call, KafkaGroup record, GroupTicket ticket) {
         Map<String, Map<Integer, KafkaOffset>> stored = new LinkedHashMap<>();
         record.offsets()
                 .forEach(offset -> stored.computeIfAbsent(offset.feed(), topic -> new LinkedHashMap<>())
@@ -336,7 +341,6 @@ final class Commits {
                             topic.partitionIndexes().stream().distinct().toList()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
-        Supplier<CompletableFuture<GroupTicket>> ticket = askOnceForTicket(call);
         // A tool that only looks at the group, or is about to move it, must get the offsets that a member is refused.
         boolean isGuarded = !record.members().isEmpty()
                 && last.seats().stream()
@@ -396,14 +400,23 @@ final class Commits {
         }
     }
 
-    private static Supplier<CompletableFuture<GroupTicket>> askOnceForTicket(Call<OffsetFetchRequestData> call) {
-        CompletableFuture<Void> wanted = new CompletableFuture<>();
-        CompletableFuture<GroupTicket> answer = wanted.thenCompose(now ->
-                call.caller().client.call(new GetGroupTicket(call.request().groupId())));
-        return () -> {
-            wanted.complete(null);
-            return answer;
-        };
+    /** Only a tool asks for all of a group's offsets, and it may look at a stopped one. */
+    private static CompletableFuture<GroupTicket> ticketFor(Call<OffsetFetchRequestData> call) {
+        OffsetFetchRequestData request = call.request();
+        return request.topics() == null
+                ? call.caller().client.call(new GetGroupTicket(request.groupId()))
+                : StopCheck.ticketUnlessStopped(
+                                call.caller(),
+                                request.groupId(),
+                                request.topics().stream()
+                                        .map(topic -> topic.name())
+                                        .toList())
+                        .whenComplete((ticket, failure) -> {
+                            if (failure != null && Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)) {
+                                call.complain("cannot resume: "
+                                        + Futures.cause(failure).getMessage());
+                            }
+                        });
     }
 
     private static CompletableFuture<OffsetFetchResponseTopic> answer(
@@ -413,7 +426,7 @@ final class Commits {
             Map<Integer, KafkaOffset> stored,
             @Nullable Past past,
             boolean readADroppedFeed,
-            Supplier<CompletableFuture<GroupTicket>> ticket,
+            GroupTicket ticket,
             boolean hasMembers,
             boolean isGuarded) {
         CompletableFuture<List<Long>> offsets = call.caller()

@@ -146,6 +146,7 @@ final class Fetch {
                 () -> call.connection()
                         .claims
                         .toFetch(call, name, asked.fetchOffset())
+                        .thenCompose(claim -> call.caller().stoppedReaders.admit(call, claim, asked.fetchOffset()))
                         .thenAccept(claim -> onClaimed(item, claim)),
                 claimed -> wakeIfParked(),
                 refusal -> {

@@ -2,9 +2,13 @@ package braid.kafka;
 
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.KafkaChecks.Reached;
+import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 
@@ -13,6 +17,7 @@ import java.util.stream.LongStream;
  *
  * @param beginnings one for each topic that this generation or an earlier one was assigned
  * @param droppedBits see {@link DroppedTopics}
+ * @param outsiders the last consumers that began to commit without being members, as {@link StoppedReaders} knows them
  */
 record Generation(
         int number,
@@ -21,7 +26,8 @@ record Generation(
         String leader,
         List<Seat> seats,
         List<Beginning> beginnings,
-        Bytes droppedBits) {
+        Bytes droppedBits,
+        List<Long> outsiders) {
     /** The numbers are those of a {@link JoinPoint}. Earlier releases stored 0 for them. */
     record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long lastJoinMillis, long silentShards) {
         static Seat of(Member member) {
@@ -61,7 +67,7 @@ record Generation(
                     topic, millis, generation, lastJoinMillis, silentShards, Math.min(stamp, lostAfter()) + 1, reached);
         }
 
-        /** Returns {@link GroupTicket#lostAfter} as it was when the group was told of a loss. */
+        /** Returns {@link GroupTicket#lostAfter} as it was when a consumer found the group stopped. */
         long lostAfter() {
             return lostFrom == 0 ? GroupTicket.NOTHING_LOST : lostFrom - 1;
         }
@@ -73,7 +79,7 @@ record Generation(
 
     static Generation decode(Bytes state) {
         return state.length() == 0
-                ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY)
+                ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY, List.of())
                 : Records.decode(Generation.class, state);
     }
 
@@ -88,7 +94,17 @@ record Generation(
     }
 
     Generation withoutMembers() {
-        return new Generation(number, protocolType, protocol, leader, List.of(), beginnings, droppedBits);
+        return new Generation(number, protocolType, protocol, leader, List.of(), beginnings, droppedBits, outsiders);
+    }
+
+    /** Notes that the group may have lost offsets, in the topics that it has and in those of a consumer that is turned away. */
+    Generation withLossAfter(long stamp, Collection<String> topics, StampBarrier line) {
+        Map<String, Beginning> all = new LinkedHashMap<>();
+        beginnings.forEach(each -> all.put(each.topic, each));
+        topics.forEach(topic -> all.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), number)));
+        List<Beginning> doubted =
+                all.values().stream().map(each -> each.withLossAfter(stamp)).toList();
+        return new Generation(number, protocolType, protocol, leader, seats, doubted, droppedBits, outsiders);
     }
 
     DroppedTopics dropped() {
@@ -98,7 +114,7 @@ record Generation(
     Generation without(Set<String> topics, DroppedTopics dropped) {
         List<Beginning> kept =
                 beginnings.stream().filter(each -> !topics.contains(each.topic)).toList();
-        return new Generation(number, protocolType, protocol, leader, seats, kept, dropped.bits());
+        return new Generation(number, protocolType, protocol, leader, seats, kept, dropped.bits(), outsiders);
     }
 
     Bytes encode() {

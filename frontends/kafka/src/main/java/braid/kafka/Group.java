@@ -8,10 +8,10 @@ import braid.kafka.Generation.Beginning;
 import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +43,7 @@ final class Group {
     private static final long GATHER_MICROS = 300_000;
 
     private static final int MAX_MEMBERS = 4096;
+    private static final int MAX_OUTSIDERS = 256;
     private static final int MAX_PROTOCOLS = 32;
 
     /** A larger group could not be stored. */
@@ -65,6 +66,7 @@ final class Group {
     private final Function<Generation, CompletableFuture<Void>> store;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Map<String, Beginning> beginnings = new LinkedHashMap<>();
+    private final List<Long> outsiders;
     private DroppedTopics dropped;
     private Phase phase;
     private long phaseBegan;
@@ -73,12 +75,11 @@ final class Group {
     private String protocolType;
     private String protocol;
     private String leader;
-    private long forgottenBefore;
 
-    Group(Loop loop, Generation last, long forgottenBefore, Function<Generation, CompletableFuture<Void>> store) {
+    Group(Loop loop, Generation last, Function<Generation, CompletableFuture<Void>> store) {
         this.loop = loop;
         this.store = store;
-        this.forgottenBefore = forgottenBefore;
+        this.outsiders = new ArrayList<>(last.outsiders());
         this.generation = last.number();
         this.protocolType = last.protocolType();
         this.protocol = last.protocol();
@@ -99,16 +100,6 @@ final class Group {
 
     Phase phase() {
         return phase;
-    }
-
-    /**
-     * See {@link braid.protocol.GroupProtocol.KafkaGroup}. A member whose program does not see the errors of fetches learns
-     * nothing of a loss from its offsets, so it always counts as having forgotten them, and is told by a refused join.
-     */
-    long forgottenBefore() {
-        return members.values().stream().anyMatch(member -> member.profile.mayHideFetchErrors())
-                ? Long.MAX_VALUE
-                : forgottenBefore;
     }
 
     boolean wasDoubted() {
@@ -174,13 +165,15 @@ final class Group {
         saveThen(() -> {});
     }
 
-    /** Notes that the group may have lost offsets, in the topics that it has and in those of a consumer that is turned away. */
-    void doubt(Profile profile, String type, StampBarrier line, long lostAfter) {
-        profile.protocols().stream()
-                .flatMap(each -> ConsumerMetadata.topicsOf(type, each.metadata()).stream())
-                .forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
-        beginnings.replaceAll((topic, beginning) -> beginning.withLossAfter(lostAfter));
-        saveThen(() -> {});
+    /** Notes a consumer that commits and is no member. */
+    void onCommitBy(long outsider) {
+        if (!outsiders.contains(outsider)) {
+            if (outsiders.size() == MAX_OUTSIDERS) {
+                outsiders.remove(0);
+            }
+            outsiders.add(outsider);
+            saveThen(() -> {});
+        }
     }
 
     /** Keeps nothing of dropped feeds but a trace of their names, which it returns. The caller stores that. */
@@ -218,7 +211,6 @@ final class Group {
         }
         members.put(profile.id(), joiner);
         protocolType = type;
-        forgottenBefore = line.silentShards() == 0 ? Stamps.ofMillis(line.millis()) : Long.MAX_VALUE;
         CompletableFuture<JoinGroupResponseData> answer = new CompletableFuture<>();
         joiner.joining = answer;
         if (restarted
@@ -375,7 +367,6 @@ final class Group {
 
     private void remove(Member member) {
         members.remove(member.id());
-        forgottenBefore = Long.MAX_VALUE; // It may have read on since the others joined.
         member.refuse(Errors.UNKNOWN_MEMBER_ID);
     }
 
@@ -432,7 +423,8 @@ final class Group {
                         leader,
                         seats,
                         List.copyOf(beginnings.values()),
-                        dropped.bits())),
+                        dropped.bits(),
+                        List.copyOf(outsiders))),
                 done -> {
                     if (generation == saved && phase != Phase.JOINING) {
                         next.run();

@@ -89,12 +89,6 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
 
-    /** The last join of this client that was refused to tell its group of a loss. */
-    LossNotices.@Nullable Sent lossNotice;
-
-    /** Whether its commits are refused to tell it so, until it joins again. */
-    boolean refusesCommits;
-
     /** The name that the client gave for its software, if any. */
     String software = "";
 
@@ -436,9 +430,6 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (awaitsAnswersToWrites) {
             errand.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
-        }
-        if (lossNotice != null && !dropped.get()) {
-            broker.lossNotices.onClientHungUp(lossNotice);
         }
         broker.forget(this);
         login.end();

@@ -81,6 +81,7 @@ final class KafkaErrors {
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_GROUP_ID;
             case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
             case TOO_LARGE -> Errors.GROUP_MAX_SIZE_REACHED;
+            case CURSOR_UNSAFE -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case FORBIDDEN -> Errors.GROUP_AUTHORIZATION_FAILED;
             default -> Errors.NOT_COORDINATOR;
         };

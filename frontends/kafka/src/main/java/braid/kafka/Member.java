@@ -44,11 +44,6 @@ final class Member {
                     || protocols.stream().anyMatch(each -> ConsumerMetadata.isOfKafkaGo(each.metadata));
         }
 
-        /** sarama retries a refused fetch for ever, and tells only its logger. So may a client that is not known. */
-        boolean mayHideFetchErrors() {
-            return isGuarded && !isKafkaGo();
-        }
-
         Optional<Bytes> metadataFor(String protocol) {
             return protocols.stream()
                     .filter(each -> each.name.equals(protocol))

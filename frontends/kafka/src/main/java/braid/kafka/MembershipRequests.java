@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.host.real.Address;
 import braid.kafka.Member.Profile;
 import braid.kafka.Member.Protocol;
-import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.StampBarrier;
@@ -92,55 +91,22 @@ final class MembershipRequests {
                 SkipGuard.isNeededFor(call, protocols));
         Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
         CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
-        CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
+        List<String> topics = protocols.stream()
+                .flatMap(each -> ConsumerMetadata.topicsOf(request.protocolType(), each.metadata()).stream())
+                .toList();
+        CompletableFuture<GroupTicket> ticket = StopCheck.ticketUnlessStopped(call.caller(), request.groupId(), topics);
         return KafkaErrors.orElse(
-                line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
-                        request.groupId(),
-                        stored -> tellOfLoss(call, stored, profile, drawn, now)
-                                .thenCompose(error -> error == Errors.NONE
-                                        ? stored.join(profile, request.protocolType(), drawn, isNew)
-                                        : completedFuture(refuse.apply(error))),
-                        refuse))),
+                ticket.thenCompose(going -> line)
+                        .thenCompose(drawn -> call.withGroup(
+                                request.groupId(),
+                                stored -> stored.join(profile, request.protocolType(), drawn, isNew),
+                                refuse)),
                 why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot use group '" + request.groupId() + "': " + why.getMessage());
                     }
                     return refuse.apply(KafkaErrors.ofGroup(why));
                 });
-    }
-
-    /**
-     * A consumer that joins forgets the position which would show whether it has processed records that are gone. So it is
-     * refused until its group has been told. A kafka-go program that waits in a commit meanwhile sees only the error of that.
-     */
-    private static CompletableFuture<Errors> tellOfLoss(
-            Call<JoinGroupRequestData> call,
-            StoredGroup stored,
-            Profile profile,
-            StampBarrier line,
-            GroupTicket ticket) {
-        KafkaConnection connection = call.connection();
-        connection.refusesCommits = false;
-        if (!ticket.hasNews()) {
-            return completedFuture(Errors.NONE);
-        }
-        var news = new LossNotices.News(call.caller().owner, call.request().groupId(), ticket.news());
-        if (call.broker().lossNotices.hasArrived(news, connection)) {
-            connection.refusesCommits = profile.isKafkaGo();
-            return stored.onTold().thenApply(noted -> Errors.NONE);
-        }
-        call.complain("is told that group '" + call.request().groupId()
-                + "' may have processed records which a restore or a forced recovery gave up. A later join is accepted."
-                + (stored.exists()
-                        ? ""
-                        : " If the group is new, run 'braid group accept-new', and then drop the group."));
-        if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
-            stored.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
-        }
-        return stored.settle().thenCompose(written -> call.awaited()).thenApply(waits -> {
-            call.broker().lossNotices.onRefused(news, connection, profile.isKafkaGo());
-            return Errors.TOPIC_AUTHORIZATION_FAILED;
-        });
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {

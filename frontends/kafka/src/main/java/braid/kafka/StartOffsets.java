@@ -16,7 +16,6 @@ import braid.protocol.Numbering;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +38,14 @@ record StartOffsets(
         Map<Integer, KafkaOffset> committed,
         @Nullable Past past,
         boolean readADroppedFeed,
-        Supplier<CompletableFuture<GroupTicket>> ticket) {
+        GroupTicket ticket) {
     /**
      * @param since when the group began to read the topic
      * @param firstJoinMillis when the group itself began, with any member and any topic
      * @param hasRebalanced whether the generation is over that was first given the topic, or a static member that was
      *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
-     * @param lostAfter as in a ticket, if the group was told of a loss while it had the topic
+     * @param lostAfter as in a ticket, if the group was stopped by a loss while it had the topic
      */
     record Past(JoinPoint since, long firstJoinMillis, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
 
@@ -62,21 +61,15 @@ record StartOffsets(
     private static final long SKEW_MILLIS = 2_000;
 
     CompletableFuture<Start> of(int partition) {
+        long lostAfter = past == null ? ticket.lostAfter() : Math.min(ticket.lostAfter(), past.lostAfter);
         return byRecord(partition)
-                .thenCompose(start ->
-                        isUsable(committed.get(partition)) || start.equals(Start.ZERO) || !exists(partition)
-                                ? completedFuture(start)
-                                : ticket.get()
-                                        .thenApply(now -> past == null
-                                                ? now.lostAfter()
-                                                : Math.min(now.lostAfter(), past.lostAfter))
-                                        .thenCompose(lostAfter -> lostAfter != GroupTicket.NOTHING_LOST
-                                                ? caller.outages.either(
-                                                        feed,
-                                                        partition,
-                                                        () -> afterALoss(partition, start, lostAfter),
-                                                        Outages::refusal)
-                                                : completedFuture(start)));
+                .thenCompose(start -> isUsable(committed.get(partition))
+                                || start.equals(Start.ZERO)
+                                || !exists(partition)
+                                || lostAfter == GroupTicket.NOTHING_LOST
+                        ? completedFuture(start)
+                        : caller.outages.either(
+                                feed, partition, () -> afterALoss(partition, start, lostAfter), Outages::refusal));
     }
 
     /** The group may have had an offset here that is lost. Offset 0 gets the error if a record since then is gone. */

@@ -10,7 +10,6 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
-import braid.protocol.GroupProtocol.Notice;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.protocol.KafkaProtocol.Goal;
@@ -66,7 +65,6 @@ final class StoredGroup {
     private @Nullable CompletableFuture<Void> nextWrite;
 
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
-    private Notice notice = Notice.NONE;
     private boolean writing;
     private @Nullable BraidException failure;
 
@@ -88,8 +86,7 @@ final class StoredGroup {
         this.state = stored.state();
         stored.offsets().forEach(this::put);
         Generation last = Generation.decode(stored.state());
-        this.group =
-                new Group(loop, members.isEmpty() ? last.withoutMembers() : last, stored.forgottenBefore(), this::save);
+        this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
         this.memory = newShare.apply(this::close);
         weigh();
     }
@@ -101,21 +98,9 @@ final class StoredGroup {
         return answer;
     }
 
-    /** Notes that the group has been told of every restore and recovery so far. */
-    CompletableFuture<Void> onTold() {
-        note(Notice.GIVEN);
-        return write();
-    }
-
-    /** Stores a group that may be a lost one, and has yet to be told. */
-    void doubt(Member.Profile profile, String type, StampBarrier line, long lostAfter) {
-        note(Notice.OWED);
-        group.doubt(profile, type, line, lostAfter);
-    }
-
-    CompletableFuture<Void> commit(List<KafkaOffset> committed) {
-        note(Notice.COMMIT);
-        return keep(committed);
+    /** Returns whether the group is yet to be made, and would be stopped then. */
+    boolean mayBeALostOne() {
+        return !exists() && ticket.stopsKafkaGroup();
     }
 
     CompletableFuture<Void> keep(List<KafkaOffset> given) {
@@ -244,10 +229,6 @@ final class StoredGroup {
         return Optional.ofNullable(failure).map(BraidException::getMessage);
     }
 
-    private void note(Notice more) {
-        notice = more.compareTo(notice) > 0 ? more : notice;
-    }
-
     private void weigh() {
         memory.set(group.bytes() + MEMBER_OVERHEAD_BYTES * group.members().size());
     }
@@ -291,7 +272,7 @@ final class StoredGroup {
                 0,
                 group.begun(),
                 false,
-                group.forgottenBefore(),
+                0,
                 group.wasDoubted() && offsets.values().stream().allMatch(each -> each.offset() <= 0));
     }
 
@@ -343,12 +324,9 @@ final class StoredGroup {
         }
         writing = true;
         lastWrite = written;
-        Notice shown = notice;
-        notice = Notice.NONE;
         Futures.whenDone(
                 loop,
-                forgetDroppedIfLarge()
-                        .thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket, shown))),
+                forgetDroppedIfLarge().thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

@@ -97,7 +97,7 @@ class RecoveryTest {
     }
 
     @Test
-    void everyGroupIsToldOfARestoreOnceWhenItJoins(@TempDir Path folder) {
+    void everyGroupIsStoppedByARestoreUntilItIsResumed(@TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
@@ -123,6 +123,9 @@ class RecoveryTest {
                 try (var member = memberOf(cluster, group)) {
                     assertThatThrownBy(() -> TestCluster.take(member, 1))
                             .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                    assertThatThrownBy(() -> TestCluster.take(member, 1))
+                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                    cluster.braid.await(cluster.braid.groups().resume(group));
                     int unread = group.equals("lost") ? 11 : 1;
                     assertThat(TestCluster.take(member, unread))
                             .map(ConsumerRecord::value)

@@ -65,6 +65,7 @@ final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
     private static final List<String> MADE_BY_KAFKA = List.of("payments", "ledger");
+    private static final List<String> BEFORE_STOPPED_GROUPS = List.of("0.3.0", "0.4.0", "0.5.0");
     private static final List<String> BEFORE_PINNED_TABLES = List.of("0.3.0", "0.4.0", "0.5.0");
 
     /** Where a reply of version 3 to a produce request for one partition of "ledger" has its error. */
@@ -177,9 +178,14 @@ final class EventfulUpgradeTest {
         }
     }
 
+    /** Those from before the losses were never told of them, so they are stopped. The losses of the oldest releases stop no group. */
     @Test
     void kafkaGroupsGoOnFromTheirOffsets() {
         for (JsonNode group : recorded.get("kafka_groups")) {
+            String name = group.get("group").asText();
+            boolean isStopped = !BEFORE_STOPPED_GROUPS.contains(release) && !name.equals("kafka-late");
+            assertThat(shell.run("group", "resume", name, "--force").succeeded())
+                    .contains(isStopped ? "Resumed 1 group." : "None of these is stopped.");
             String topic = group.get("topic").asText();
             List<KafkaRecord> owed = recordedTopic(topic).stream()
                     .filter(record -> record.offset

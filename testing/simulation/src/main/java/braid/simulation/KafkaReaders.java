@@ -14,6 +14,7 @@ import braid.protocol.Numbering;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -30,6 +31,7 @@ final class KafkaReaders implements Readers {
     private final List<SimKafkaConsumer> lone = new ArrayList<>();
     private final List<SimKafkaMember> members = new ArrayList<>();
     private final KafkaTeam team;
+    private CompletableFuture<?> resumption = CompletableFuture.completedFuture(null);
     private boolean settled;
 
     /** Keeps their machines in {@code clients}. The group must see every change if the run {@code keepsAll}. */
@@ -129,6 +131,7 @@ final class KafkaReaders implements Readers {
 
     @Override
     public boolean isCaughtUp() {
+        resumeIfTold();
         List<SimKafkaConsumer> ofGroup =
                 members.stream().flatMap(member -> member.consumers.stream()).toList();
         long covered = ofGroup.stream().map(each -> each.partition).distinct().count();
@@ -136,6 +139,14 @@ final class KafkaReaders implements Readers {
                 && (team.log().isExcused()
                         || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)))
                 && lone.stream().allMatch(each -> each.isStopped() || isAtTheEnd(each));
+    }
+
+    /** The operator acts only on an error that a member has reported, and only after the faults. Until then the members keep trying. */
+    private void resumeIfTold() {
+        if (settled && team.log().isTold() && cluster.history.loss() != null && resumption.isDone()) {
+            team.log().onResuming();
+            resumption = cluster.operator.groups().resume(team.name());
+        }
     }
 
     private boolean isAtTheEnd(SimKafkaConsumer consumer) {

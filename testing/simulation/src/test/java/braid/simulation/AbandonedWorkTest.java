@@ -7,9 +7,11 @@ import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -32,7 +34,7 @@ final class AbandonedWorkTest extends Story {
         String read = http.join("1h") + "&until_now=true";
         http.recover();
 
-        assertThat(SimHttp.errorIn(http.call(read, ""))).isEqualTo(ErrorCode.FENCED);
+        assertThat(SimHttp.errorIn(http.call(read, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
         leaderOf(0).restart();
         pass(5);
         JsonNode refusal = http.call("POST /v1/groups/" + http.group + "/workers", "{\"feed\": \"changes\"}");
@@ -45,6 +47,62 @@ final class AbandonedWorkTest extends Story {
         assertThat(http.call(http.join("1h") + "&until_now=true", "").required("changes"))
                 .map(change -> change.required("value").asText())
                 .containsExactly("kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupStopsWhoseHttpWorkerLeftOrWouldAskAgainWithALostPageInHand(boolean leaves) {
+        start(6, 2, 20, 2);
+        String join = http.join("1h");
+        SimNode survivor = http.writeWhatWillBeLost();
+        assertThat(http.call(join + "&until_now=true", "").required("changes")).hasSize(1);
+        if (leaves) {
+            http.call("DELETE /v1/groups/" + http.group + "/workers?" + join.substring(join.indexOf("worker=")), "");
+        }
+        http.loseAllBut(survivor);
+        http.recover();
+        http.put(1, "newer");
+
+        assertThat(SimHttp.errorIn(http.call(join + "&until_now=true", ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> join(options(2)));
+    }
+
+    /** Its cursors cannot be checked for longer than its session. */
+    @Test
+    void aWorkerKeepsItsStreamsUntilItsCursorsAreCheckedAfterARollback() {
+        start(6, 2, 20, 2);
+        GroupWorker worker = join(GroupOptions.of(http.group, "changes")
+                .startingAt(Start.earliest())
+                .sessionTimeout(Duration.ofSeconds(2)));
+        var backup = backUp();
+        http.put(1, "lost");
+        process(worker, "lost");
+        List<SimNode> late = cluster.replicasOf(1);
+        rollBack(backup);
+        late.forEach(node -> node.host.crash());
+        GroupWorker successor = join(options(2));
+        pass(10);
+        poll(successor);
+
+        assertThat(successor.streams()).isEmpty();
+        late.forEach(SimNode::restart);
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(worker, "newer"));
+    }
+
+    @Test
+    void aStreamOfAResizeThatWasRolledBackIsRefusedAsLostThoughItWasNeverRead() {
+        start(3, 2, 20, 2);
+        var backup = backUp();
+        world.await(cluster.operator.admin().resize("changes", 4));
+        GroupWorker worker = join(options(3_600).streams(3));
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof Sync)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        rollBack(backup);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(worker, "newer"));
     }
 
     /** The session ends before the recovery, or after it. */
@@ -186,6 +244,12 @@ final class AbandonedWorkTest extends Story {
 
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> process(successor, "newer"));
         assertThat(processed).doesNotContain("newer");
+    }
+
+    private void rollBack(List<SimDisk.Image> backup) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
     }
 
     private void assertTheGroupGoesOn() {

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.group.GroupRouter;
 import braid.model.View;
-import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,40 +36,69 @@ final class KafkaLossesTest extends Story {
     private SimNode survivor;
 
     @Test
-    void memberThatKeptItsPlaceCrossesTheGapWithNoError() {
+    void memberThatKeptItsPlaceIsStoppedTooAndMissesNothingOnceResumed() {
         startReading(Client.LIBRDKAFKA);
         stopTheMajority();
         recover();
         put();
 
-        await(() -> team.committed()[0] > LEAST_JUMP);
+        assertStoppedUntilResumed(1);
+    }
 
-        assertThat(team.log().isTold()).isFalse();
-        assertThat(world.await(cluster.operator.call(new GetGroupTicket(GROUP))).hasNews())
-                .isFalse();
+    @Test
+    void groupOfAnotherTopicGoesOn() {
+        start(6, 2, 20, 1);
+        var elsewhere = IntStream.range(0, 10)
+                .mapToObj(i -> cluster.createTable("small" + i, 1, "", 1))
+                .filter(table -> table.shardOf(0) != RECOVERED)
+                .findFirst()
+                .orElseThrow();
+        assertThat(commitFromOutside(elsewhere.name())).isEqualTo(Errors.NONE);
+        survivor = followerOf(RECOVERED);
+        stopTheMajority();
+        recover();
+
+        await(() -> commitFromOutside(changes.name()) == Errors.NONE);
+        assertThat(isStopped()).isFalse();
+    }
+
+    @Test
+    void groupThatAssignsGetsNoOffsetAndCannotCommitUntilItIsResumed() {
+        start(6, 2, 20, 1);
+        assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.NONE);
+        restore(backUp(), Duration.ZERO);
+
+        assertOutsidersAreRefusedUntilResumed();
+    }
+
+    @Test
+    void norDoesOneThatARestoreHasLostWhole() {
+        start(6, 2, 20, 1);
+        var copies = backUp();
+        assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.NONE);
+        restore(copies, Duration.ZERO);
+
+        assertOutsidersAreRefusedUntilResumed();
     }
 
     /** Its forerunner may have read further than it committed. */
     @ParameterizedTest
     @EnumSource
-    void memberThatJoinedInTheOutageIsToldBeforeItCommitsAndThenGoesOn(Client client) {
+    void memberThatJoinedInTheOutageGetsNoNewerRecordUntilItIsResumed(Client client) {
         startReading(client);
         member.host.crash();
         stopTheMajority();
-        SimKafkaMember successor = new SimKafkaMember(cluster, team);
+        member = new SimKafkaMember(cluster, team);
         pass(10);
         recover();
         put();
 
-        await(() -> team.log().isTold() || team.committed()[0] > LEAST_JUMP);
-
-        assertThat(team.committed()[0]).as("%s", successor).isEqualTo(1);
-        await(() -> team.committed()[0] > LEAST_JUMP);
+        assertStoppedUntilResumed(1);
     }
 
     /** Its fetch is refused, which sarama only logs. The backup has its membership, and an offset that is sound. */
     @Test
-    void saramaMemberThatKeptItsPlaceThroughARestoreIsToldAndThenGoesOn() {
+    void saramaMemberThatKeptItsPlaceThroughARestoreIsStoppedUntilItIsResumed() {
         startReading(Client.SARAMA);
         var copies = backUp();
         var loss = cluster.history.expectRestore();
@@ -72,10 +108,7 @@ final class KafkaLossesTest extends Story {
         restore(copies, Duration.ZERO);
         put();
 
-        await(() -> team.log().isTold());
-
-        assertThat(team.committed()[0]).isEqualTo(2);
-        await(() -> team.committed()[0] > LEAST_JUMP);
+        assertStoppedUntilResumed(2);
         cluster.history.settle(readToEnd(reader()).readingOf(View.WHOLE_FEED), 0);
     }
 
@@ -92,6 +125,54 @@ final class KafkaLossesTest extends Story {
         await(claim::isDone);
 
         assertThat(claim).as(ExpectedToFail.SYMPTOM).isCompleted();
+    }
+
+    /** The member keeps joining meanwhile, and is then replaced. */
+    private void assertStoppedUntilResumed(int records) {
+        await(() -> team.log().isTold() || team.committed()[0] > LEAST_JUMP);
+        pass(20);
+        member.host.crash();
+        member = new SimKafkaMember(cluster, team);
+        pass(20);
+        assertThat(team.log().deliveries()).isEqualTo(records);
+        assertThat(team.committed()[0]).isEqualTo(records);
+        assertThat(isStopped()).isTrue();
+
+        team.log().onResuming();
+        world.await(cluster.operator.groups().resume(GROUP));
+        await(() -> team.committed()[0] > LEAST_JUMP);
+    }
+
+    private void assertOutsidersAreRefusedUntilResumed() {
+        assertThat(commitFromOutside(orders.name())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(LostGroupsTest.kafkaOffsetOf(cluster, GROUP).errorCode())
+                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        assertThat(isStopped()).isTrue();
+
+        world.await(cluster.operator.groups().resume(GROUP));
+        assertThat(LostGroupsTest.kafkaStartOf(cluster, GROUP)).isZero();
+        assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.NONE);
+    }
+
+    private boolean isStopped() {
+        return world.await(cluster.operator.groups().list()).stream()
+                .anyMatch(group -> group.name().equals(GROUP) && group.stopped());
+    }
+
+    private Errors commitFromOutside(String topic) {
+        var kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
+        var find = new FindCoordinatorRequestData().setKey(GROUP);
+        int coordinator = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 2, FindCoordinatorResponseData.class))
+                .nodeId();
+        var request = new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(new OffsetCommitRequestPartition()))));
+        var reply = world.await(
+                kafka.call(SimNode.kafkaAddressOf(coordinator), request, 8, OffsetCommitResponseData.class));
+        return Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode());
     }
 
     private void startReading(Client client) {

@@ -39,6 +39,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,7 +101,7 @@ final class LostGroupsTest extends Story {
         assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
         loseAllOfShardOne();
 
-        assertThat(kafkaStartOf(inLostShard)).isZero();
+        assertThat(kafkaStartOnceResumed(inLostShard)).isZero();
     }
 
     @Test
@@ -125,7 +126,7 @@ final class LostGroupsTest extends Story {
 
         world.await(client.admin().acceptNewGroups());
 
-        assertThat(kafkaStartOf(inLostShard)).isZero();
+        assertThat(kafkaStartOnceResumed(inLostShard)).isZero();
         assertThat(world.await(client.groups().list()))
                 .filteredOn(GroupSummary::countsAsLost)
                 .extracting(GroupSummary::name)
@@ -179,7 +180,7 @@ final class LostGroupsTest extends Story {
         comeBack(inLostShard, start);
         assertThatThrownBy(() -> unprocessedBy(inLostShard, start)).hasMessageContaining("group accept-new");
         assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, start));
-        assertThat(kafkaStartOf(groupIn(1, "kafka"))).as("expired").isZero();
+        assertThat(kafkaStartOnceResumed(groupIn(1, "kafka"))).as("expired").isZero();
 
         world.await(client.groups().seek(inLostShard, Start.earliest()));
         assertThat(unprocessedBy(inLostShard)).containsExactly("later");
@@ -208,11 +209,11 @@ final class LostGroupsTest extends Story {
         comeBack(groupIn(1, "other"), Start.latest());
         assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, Start.earliest()));
         assertThat(unprocessedBy(groupIn(1, "other"), Start.latest())).doesNotContain("later");
-        assertThat(kafkaStartOf(groupIn(1, "kafka"))).isOne();
+        assertThat(kafkaStartOnceResumed(groupIn(1, "kafka"))).isOne();
     }
 
     @Test
-    void eachKafkaGroupOfARecoveredShardIsToldAtOneJoin() {
+    void eachKafkaGroupOfARecoveredShardIsStoppedUntilItIsResumed() {
         String known = groupIn(1, "known");
         world.await(client.groups().change(known, ticket -> new WriteKafkaGroup(known, KafkaGroup.NONE, ticket)));
         pass(1);
@@ -220,6 +221,8 @@ final class LostGroupsTest extends Story {
 
         for (String group : List.of(known, inLostShard)) {
             assertThat(kafkaJoin(group)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(kafkaJoin(group)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            world.await(client.groups().resume(group));
             assertThat(kafkaJoin(group)).isEqualTo(Errors.NONE);
         }
     }
@@ -332,7 +335,19 @@ final class LostGroupsTest extends Story {
         return kafkaStartOf(cluster, group);
     }
 
+    private long kafkaStartOnceResumed(String group) {
+        assertThat(kafkaOffsetOf(cluster, group).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        world.await(client.groups().resume(group));
+        return kafkaStartOf(group);
+    }
+
     static long kafkaStartOf(SimCluster cluster, String group) {
+        OffsetFetchResponsePartition answer = kafkaOffsetOf(cluster, group);
+        assertThat(answer.errorCode()).isZero();
+        return answer.committedOffset();
+    }
+
+    static OffsetFetchResponsePartition kafkaOffsetOf(SimCluster cluster, String group) {
         World world = cluster.world;
         var topic = new OffsetFetchRequestTopic().setName("changes").setPartitionIndexes(List.of(0));
         var request = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(topic));
@@ -341,7 +356,6 @@ final class LostGroupsTest extends Story {
                 .topics()
                 .get(0)
                 .partitions()
-                .get(0)
-                .committedOffset();
+                .get(0);
     }
 }

@@ -30,7 +30,8 @@ record StopCheck(RecordedHistory history, Verdict verdict) {
             verdict.expect(
                     Promise.OLDER_CURSORS,
                     !places.values().stream().allMatch(Place::isSafe)
-                            || (!kafka && (mayHaveLostItsGroup(opened, stopped) || mayBeStopped(opened, stopped))),
+                            || mayBeStopped(opened, stopped)
+                            || (!kafka && mayHaveLostItsGroup(opened, stopped)),
                     () -> stopped + " at " + places + "; " + opened);
         } else if (history.retentionMillis.isPresent()
                 && (kafka || stopped.code().equals("CURSOR_EXPIRED"))) {

@@ -8,6 +8,8 @@ import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -214,5 +216,35 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         });
         scene.retrying("accept new groups", () -> faults.ask(Admin::acceptNewGroups));
         scene.lost(restore, complete, from, until, commanded);
+        resumeKafkaGroups();
+    }
+
+    /** Each must have reported an error, and must still be stopped once its consumers have hung up. */
+    private void resumeKafkaGroups() {
+        try (BraidClient client = scene.connect(AuditRun.PATIENCE)) {
+            List<String> stopped = stoppedKafkaGroups(client);
+            for (String group : stopped) {
+                String reader = group.substring(scene.feed.length() + 1);
+                if (!Scene.await(AuditRun.PATIENCE, () -> !scene.isReading(reader))) {
+                    scene.trouble("loss", group + " is stopped, and its consumers got no error");
+                }
+            }
+            Scene.sleep(GAP_MILLIS);
+            if (!stoppedKafkaGroups(client).containsAll(stopped)) {
+                scene.trouble("loss", "one of " + stopped + " went on, and nobody had resumed it");
+            }
+            stopped.forEach(group -> client.await(client.groups().resume(group)));
+            if (!stoppedKafkaGroups(client).isEmpty()) {
+                scene.trouble("loss", "one of " + stopped + " is still stopped after its resumption");
+            }
+        }
+    }
+
+    private List<String> stoppedKafkaGroups(BraidClient client) {
+        return client.await(client.groups().list()).stream()
+                .filter(group -> group.stopped() && group.kind() == Kind.KAFKA)
+                .map(GroupSummary::name)
+                .filter(name -> name.startsWith(scene.feed + "-"))
+                .toList();
     }
 }

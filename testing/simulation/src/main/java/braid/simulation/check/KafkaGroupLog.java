@@ -12,7 +12,7 @@ import java.util.Map;
 
 /**
  * What a Kafka group was given, committed and was told, in a run that may trim or lose changes. No commit may carry it past
- * a record that no member got. If any member got a lost change, one must get an error before the group commits a newer one.
+ * a record that no member got. If any member got a lost change, one must get an error, and the group commits no newer one until an operator has resumed it.
  */
 public final class KafkaGroupLog {
     private record Delivery(int partition, Write write) {}
@@ -21,8 +21,9 @@ public final class KafkaGroupLog {
     private final List<Delivery> deliveries = new ArrayList<>();
     private final Map<Integer, BitSet> positions = new HashMap<>();
     private final Map<Integer, Integer> firstCommits = new HashMap<>();
-    private final BitSet wentOnUntold = new BitSet();
+    private final BitSet wentOnByItself = new BitSet();
     private boolean isTold;
+    private boolean isResumed;
     private boolean isStopped;
 
     public KafkaGroupLog(ClientHistory history) {
@@ -38,8 +39,8 @@ public final class KafkaGroupLog {
         int position = (int) (offset % SHIFT_STEP);
         int missed = positionsIn(partition).nextClearBit(firstCommits.computeIfAbsent(partition, none -> position));
         require(missed >= position || isTraceless(), "A Kafka group skipped a record", partition, missed, offset);
-        if (offset >= LEAST_JUMP && !isTold) {
-            wentOnUntold.set(partition);
+        if (offset >= LEAST_JUMP && !isResumed) {
+            wentOnByItself.set(partition);
         }
     }
 
@@ -54,6 +55,15 @@ public final class KafkaGroupLog {
         require(history.loss() != null || trimmableWrites > 0, "A Kafka group was refused a good offset");
         isTold = true;
         isStopped = true;
+    }
+
+    /** An operator is about to resume the group. */
+    public void onResuming() {
+        isResumed = true;
+    }
+
+    public int deliveries() {
+        return deliveries.size();
     }
 
     public boolean isTold() {
@@ -71,7 +81,7 @@ public final class KafkaGroupLog {
                 .filter(each -> each.write.lost && !isTraceless())
                 .toList();
         lost.forEach(
-                each -> require(!wentOnUntold.get(each.partition), "A Kafka group went on from a lost change", each));
+                each -> require(!wentOnByItself.get(each.partition), "A Kafka group went on from a lost change", each));
         return isTold || lost.isEmpty();
     }
 
