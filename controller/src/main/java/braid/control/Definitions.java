@@ -108,7 +108,6 @@ final class Definitions {
                 throw new BraidException(
                         ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
             }
-            checkRoom(catalog);
             Schema.UsedEras used = usedEras(name);
             require(
                     used.drops() <= OffsetBases.MAX_DROPS,
@@ -121,7 +120,8 @@ final class Definitions {
                     feed.id(),
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
-            editor.orders().check(draft, RequestOrdering.feed(name), ticket);
+            checkRoom(catalog, draft);
+editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
     }
@@ -267,11 +267,11 @@ final class Definitions {
         return Math.floorMod(Bytes.utf8(name).checksum(), NAME_HASHES);
     }
 
-    static void checkRoom(CatalogCopy catalog) {
-        if (catalog.bytes() > MAX_CATALOG_BYTES) {
+    static void checkRoom(CatalogCopy catalog, Draft draft) {
+if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "The catalog holds %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
+                    "The catalog would hold more than %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
                             .formatted(MAX_CATALOG_BYTES >> 20));
         }
     }

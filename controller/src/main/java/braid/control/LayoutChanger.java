@@ -154,8 +154,8 @@ final class LayoutChanger {
 
     private void propose(Draft draft, Feed basis, Proposal proposal) {
         requireLast(basis);
-        Definitions.checkRoom(catalog);
         draft.put(Schema.PROPOSAL, basis.id(), proposal);
+Definitions.checkRoom(catalog, draft);
     }
 
     /** A layout made from any but the last would undo a move, and fence the wrong streams. */

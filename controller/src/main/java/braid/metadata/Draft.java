@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import static java.util.Objects.requireNonNullElse;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
@@ -69,6 +70,13 @@ public final class Draft {
 
     public void set(String key, Bytes value) {
         puts.put(key, new Registers.Put(key, Registers.Put.ANY, value));
+    }
+
+    /** Returns the size of the records that it sets. */
+    public long bytes() {
+        return puts.values().stream()
+                .mapToLong(put -> put.key().length() + requireNonNullElse(put.value(), Bytes.EMPTY).length())
+                .sum();
     }
 
     List<Registers.Put> puts() {

@@ -107,7 +107,7 @@ final class AdminRoutes {
     }
 
     private static void showFeed(Exchange exchange) {
-        exchange.reply(OK, exchange.client().describe(exchange.name()).thenApply(FeedView.Detail::of));
+        exchange.when(exchange.client().describe(exchange.name()), feed -> new FeedAnswer(exchange, feed).start());
     }
 
     private static void dropFeed(Exchange exchange) {

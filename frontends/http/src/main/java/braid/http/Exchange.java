@@ -64,6 +64,7 @@ final class Exchange {
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
     private final CompletableFuture<BraidException> clientMayHaveLeft = new CompletableFuture<>();
+    private final Timers timers;
     private Bytes body;
     private RequestTarget target = RequestTarget.NONE;
     private String name = "";
@@ -81,6 +82,7 @@ final class Exchange {
         this.channel = channel;
         this.request = request;
         this.body = body;
+this.timers = new Timers(site.loop);
         this.connection = connection;
         this.keepAlive =
                 HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
@@ -218,7 +220,7 @@ final class Exchange {
 
     /** Runs a step later, unless the answer has ended by then. */
     void after(long micros, Step step) {
-        onEnd(site.loop.schedule(micros, () -> attempt(step))::cancel);
+        timers.schedule(micros, () -> attempt(step));
     }
 
     /** Answers with a result as JSON, when it comes. */
@@ -355,6 +357,11 @@ final class Exchange {
         onEnd(() -> outcome.whenComplete((result, failure) -> site.loop.execute(() -> site.addBodyBytes(-bytes))));
     }
 
+    /** Returns a share of the memory budget, which its holder must close. */
+    MemoryBudget.Share newShare(Step onEvicted) {
+        return site.context.newShare(() -> attempt(onEvicted)).chargedTo(channel);
+    }
+
     /** What the handler keeps of the body is its own to account for. */
     void dropBody() {
         body = Bytes.EMPTY;
@@ -365,6 +372,7 @@ final class Exchange {
     void end() {
         if (!ended) {
             ended = true;
+timers.close();
             endListeners.forEach(Runnable::run);
             endListeners.clear();
             onWritable = () -> {};

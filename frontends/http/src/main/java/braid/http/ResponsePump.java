@@ -122,7 +122,7 @@ final class ResponsePump {
         answer.dateBy(reader::dates);
         this.group = group;
         this.held =
-                site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
+                exchange.newShare(this::onEvicted);
         for (ReadPosition place : open.places()) {
             places.put(place.cursor().stream(), place);
             starts.put(place.cursor().stream(), place.cursor());

@@ -22,17 +22,28 @@ public final class ConnectionLimit {
     private static final AttributeKey<ConnectionLimit> PORT = AttributeKey.valueOf(ConnectionLimit.class, "port");
 
     private final int limit;
+    private final SocketLimit sockets;
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> clients = new HashSet<>();
     private final Set<Channel> lingering = new HashSet<>();
     private final Set<Channel> dialledByFrontends = ConcurrentHashMap.newKeySet();
 
-    public ConnectionLimit(int limit) {
+    public ConnectionLimit(int limit, SocketLimit sockets) {
+this.sockets = sockets;
         this.limit = limit;
     }
 
     /** Takes in a connection that has just been accepted and registered. */
-    public synchronized void enter(Channel channel) {
+    public void enter(Channel channel) {
+        sockets.addStranger(channel);
+        addStranger(channel);
+    }
+
+    public SocketLimit sockets() {
+        return sockets;
+    }
+
+    private synchronized void addStranger(Channel channel) {
         channel.attr(PORT).set(this);
         strangers.add(channel);
         var unused = channel.closeFuture().addListener(closed -> forget(channel));
@@ -49,7 +60,7 @@ public final class ConnectionLimit {
         if (port != null && !port.take(channel)) {
             throw new BraidException(
                     ErrorCode.OVERLOADED,
-                    "This node is at its limit of " + port.limit + " " + what + ". Try later, or another node.",
+                    "This node is at its limit of " + port.describe(what) + ". Try later, or another node.",
                     1000);
         }
     }
@@ -75,21 +86,28 @@ public final class ConnectionLimit {
 
     /** Notes a connection that one of this node's frontends is making. It needs no place, since its callers have theirs. */
     public void expectFrontend(Channel dialled) {
-        dialledByFrontends.add(dialled);
+        sockets.count(dialled);
+dialledByFrontends.add(dialled);
         var unused = dialled.closeFuture().addListener(closed -> dialledByFrontends.remove(dialled));
+    }
+
+    private synchronized String describe(String what) {
+        return sockets.hasPlaceBeside(clients.size()) ? limit + " " + what : "open files";
     }
 
     private synchronized boolean take(Channel channel) {
         if (strangers.contains(channel)) {
             if (lingering.contains(channel) && lingering.size() <= limit) {
-                return strangers.remove(channel);
+                sockets.removeStranger(channel);
+return strangers.remove(channel);
             }
-            if (clients.size() < limit && lingering.size() < limit) {
+            if (clients.size() < limit && lingering.size() < limit && sockets.hasPlaceBeside(clients.size())) {
                 clients.add(channel);
             } else if (!isFromFrontend(channel)) {
                 return false;
-            }
-            strangers.remove(channel);
+}
+strangers.remove(channel);
+sockets.removeStranger(channel);
         }
         return true;
     }
@@ -112,6 +130,7 @@ public final class ConnectionLimit {
     }
 
     private synchronized void forget(Channel channel) {
+sockets.removeStranger(channel);
         strangers.remove(channel);
         clients.remove(channel);
     }

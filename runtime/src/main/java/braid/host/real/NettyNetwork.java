@@ -42,7 +42,7 @@ final class NettyNetwork implements Network {
         this.loop = loop;
         this.options = options;
         this.resolver = new Resolver(loop);
-        this.places = new ConnectionLimit(options.maxConnections());
+        this.places = new ConnectionLimit(options.maxConnections(), options.sockets());
     }
 
     @Override
@@ -129,7 +129,10 @@ final class NettyNetwork implements Network {
     }
 
     private void accept(SocketChannel channel, Function<Connection, Connection.Listener> acceptor) {
-        if (options.socketThreads() == 0) {
+        if (!options.sockets().admit(channel)) {
+return;
+}
+if (options.socketThreads() == 0) {
             adopt(channel, this, connection -> connection.setListener(acceptor.apply(connection)));
             return;
         }

@@ -18,7 +18,8 @@ public record NetworkOptions(
         int socketThreads,
         Consumer<SocketChannel> onAccept,
         BiConsumer<SocketChannel, Address> onDial,
-        MemoryBudget budget) {
+        MemoryBudget budget,
+SocketLimit sockets) {
     public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, 0, channel -> {}, (channel, address) -> {});
 
     public NetworkOptions(
@@ -26,24 +27,28 @@ public record NetworkOptions(
             int socketThreads,
             Consumer<SocketChannel> onAccept,
             BiConsumer<SocketChannel, Address> onDial) {
-        this(maxConnections, socketThreads, onAccept, onDial, MemoryBudget.unlimited());
+        this(maxConnections, socketThreads, onAccept, onDial, MemoryBudget.unlimited(), SocketLimit.unlimited());
     }
 
     public NetworkOptions withBudget(MemoryBudget shared) {
-        return new NetworkOptions(maxConnections, socketThreads, onAccept, onDial, shared);
+        return new NetworkOptions(maxConnections, socketThreads, onAccept, onDial, shared, sockets);
+    }
+
+    public NetworkOptions withSockets(SocketLimit shared) {
+        return new NetworkOptions(maxConnections, socketThreads, onAccept, onDial, budget, shared);
     }
 
     public NetworkOptions withHandlers(Consumer<SocketChannel> accepted, BiConsumer<SocketChannel, Address> dialled) {
-        return new NetworkOptions(maxConnections, socketThreads, accepted, dialled, budget);
+        return new NetworkOptions(maxConnections, socketThreads, accepted, dialled, budget, sockets);
     }
 
     public NetworkOptions withMaxConnections(int limit) {
-        return new NetworkOptions(limit, socketThreads, onAccept, onDial, budget);
+        return new NetworkOptions(limit, socketThreads, onAccept, onDial, budget, sockets);
     }
 
     /** Uses socket threads if the machine has cores to spare for them. */
     public NetworkOptions withSpareCores() {
         return new NetworkOptions(
-                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial, budget);
+                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial, budget, sockets);
     }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class LingeringTest {
     @Test
     void theyFreeTheirPlacesAndKeepOutNewClientsOnlyOnceTheyAreAsMany() {
-        ConnectionLimit places = new ConnectionLimit(2);
+        ConnectionLimit places = new ConnectionLimit(2, SocketLimit.unlimited());
         List<EmbeddedChannel> channels =
                 Stream.generate(() -> new EmbeddedChannel()).limit(4).toList();
         channels.forEach(places::enter);

@@ -45,8 +45,8 @@ final class FrontendPort implements AutoCloseable {
         Address address = frontend.settings().listenIn(shared.configuration()).orElseThrow();
         InetSocketAddress resolved = address.resolve();
         String name = frontend.settings().listen().name().replace(".listen", "");
-        this.places = new ConnectionLimit(Settings.maxConnectionsIn(shared.configuration()));
-        NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
+        this.places = new ConnectionLimit(Settings.maxConnectionsIn(shared.configuration()), atNode.sockets());
+NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
         NetworkOptions options = secured.withHandlers(
                 secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));
         this.workers = IntStream.range(
@@ -78,7 +78,10 @@ final class FrontendPort implements AutoCloseable {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             SocketChannel channel = (SocketChannel) accepted;
-            Worker worker = workers.get(next);
+            if (!places.sockets().admit(channel)) {
+return;
+}
+Worker worker = workers.get(next);
             next = (next + 1) % workers.size();
             channel.pipeline().addLast(worker);
             var unused = worker.loop.eventLoop().register(channel);

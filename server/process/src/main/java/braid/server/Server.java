@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.host.real.SocketLimit;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -38,6 +39,7 @@ public final class Server implements AutoCloseable {
     private static final Duration LONGEST_TASK = Duration.ofMinutes(1);
 
     private final MemoryBudget budget = MemoryBudget.ofHeap();
+private final SocketLimit sockets = SocketLimit.ofProcess();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<FrontendPort> frontends = new ArrayList<>();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
@@ -53,7 +55,7 @@ public final class Server implements AutoCloseable {
         this.protection = Protection.of(file);
         NetworkOptions network = NetworkOptions.DEFAULT
                 .withMaxConnections(Settings.maxConnectionsIn(file))
-                .withBudget(budget)
+                .withBudget(budget).withSockets(sockets)
                 .withSpareCores();
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
@@ -119,7 +121,8 @@ public final class Server implements AutoCloseable {
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters(), loops);
                 Tenants tenants = node.context().counters().tenants();
-                tenants.limitConnections(Settings.maxConnectionsIn(file));
+                long placesOfAPort = sockets.places() / (1 + Frontend.allIn(file).size());
+tenants.limitConnections((int) Math.min(Settings.maxConnectionsIn(file), placesOfAPort));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
                 GracefulShutdown.arrange(node, host, failure);
