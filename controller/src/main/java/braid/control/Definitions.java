@@ -121,7 +121,7 @@ final class Definitions {
                     Definition.of(feed, ticket, firstOffset, OffsetBases.lastJumpOf(catalog.recoveries())));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             checkRoom(catalog, draft);
-editor.orders().check(draft, RequestOrdering.feed(name), ticket);
+            editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
     }
@@ -268,7 +268,7 @@ editor.orders().check(draft, RequestOrdering.feed(name), ticket);
     }
 
     static void checkRoom(CatalogCopy catalog, Draft draft) {
-if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
+        if (catalog.bytes() + draft.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The catalog would hold more than %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."

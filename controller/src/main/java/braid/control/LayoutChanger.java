@@ -155,7 +155,7 @@ final class LayoutChanger {
     private void propose(Draft draft, Feed basis, Proposal proposal) {
         requireLast(basis);
         draft.put(Schema.PROPOSAL, basis.id(), proposal);
-Definitions.checkRoom(catalog, draft);
+        Definitions.checkRoom(catalog, draft);
     }
 
     /** A layout made from any but the last would undo a move, and fence the wrong streams. */

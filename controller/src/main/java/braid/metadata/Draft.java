@@ -1,6 +1,7 @@
 package braid.metadata;
 
 import static java.util.Objects.requireNonNullElse;
+
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
@@ -75,7 +76,8 @@ public final class Draft {
     /** Returns the size of the records that it sets. */
     public long bytes() {
         return puts.values().stream()
-                .mapToLong(put -> put.key().length() + requireNonNullElse(put.value(), Bytes.EMPTY).length())
+                .mapToLong(put -> put.key().length()
+                        + requireNonNullElse(put.value(), Bytes.EMPTY).length())
                 .sum();
     }
 

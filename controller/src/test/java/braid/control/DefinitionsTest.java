@@ -39,7 +39,9 @@ class DefinitionsTest {
     @Test
     void oneLargeFeedCannotTakeTheCatalogBeyondItsLimit() {
         cluster.await(admin.createTable("stock", 100, "/", 0));
-        List<String> prefixes = IntStream.range(0, 180).mapToObj(i -> i + "/" + "x".repeat(16_000)).toList();
+        List<String> prefixes = IntStream.range(0, 180)
+                .mapToObj(i -> i + "/" + "x".repeat(16_000))
+                .toList();
         cluster.await(admin.createFeed("first", List.of("stock"), prefixes, 1));
 
         assertRefused(admin.createFeed("second", List.of("stock"), prefixes, 1), ErrorCode.TOO_LARGE, "4 MiB");

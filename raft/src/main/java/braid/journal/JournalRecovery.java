@@ -147,7 +147,7 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
     /** Opens every file, and sorts them into segments, in order, and files with no valid header. Returns those with unreadable pages. */
     static List<String> scan(Disk disk, List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
         List<String> unreadable = new ArrayList<>();
-        for (String name : disk.list(SegmentFile.PREFIX)) {
+        for (String name : SegmentFile.namesOn(disk)) {
             SegmentFile file = SegmentFile.open(disk, name);
             Bytes content = file.readAll(unreadable::add);
             SegmentHeader header = SegmentHeader.read(name, content);

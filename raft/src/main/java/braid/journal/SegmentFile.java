@@ -4,6 +4,7 @@ import braid.host.Disk;
 import braid.host.UnreadablePages;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,13 @@ record SegmentFile(String name, Disk.File file, int keptId) {
     static final String PREFIX = "journal-";
     static final String KEPT_PREFIX = PREFIX + "kept-";
     private static final Bytes ZEROS = Bytes.of(new byte[256 << 10]);
+
+    /** Returns the names of the journal's files, and none that an operator has left beside them. */
+    static List<String> namesOn(Disk disk) throws IOException {
+        return disk.list(PREFIX).stream()
+                .filter(name -> name.equals(PREFIX + 0) || idIn(name, PREFIX) > 0 || idIn(name, KEPT_PREFIX) > 0)
+                .toList();
+    }
 
     static SegmentFile open(Disk disk, String name) throws IOException {
         return new SegmentFile(name, disk.create(name), idIn(name, KEPT_PREFIX));

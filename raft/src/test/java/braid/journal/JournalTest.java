@@ -46,6 +46,17 @@ class JournalTest {
     }
 
     @Test
+    void anOperatorsFileWithALikeNameIsLeftAlone() throws IOException {
+        try (var file = disk.create("journal-0.bak")) {
+            file.write(0, Bytes.utf8("a copy"));
+            file.sync();
+        }
+        disk.syncFolder();
+        restart();
+        assertThat(SegmentFile.open(disk, "journal-0.bak").readAll().text()).isEqualTo("a copy");
+    }
+
+    @Test
     void oneSyncServesAllWhoAskInOneTurn() {
         long before = disk.syncs();
         var waiters = IntStream.range(0, 20)

@@ -82,7 +82,7 @@ final class Exchange {
         this.channel = channel;
         this.request = request;
         this.body = body;
-this.timers = new Timers(site.loop);
+        this.timers = new Timers(site.loop);
         this.connection = connection;
         this.keepAlive =
                 HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
@@ -372,7 +372,7 @@ this.timers = new Timers(site.loop);
     void end() {
         if (!ended) {
             ended = true;
-timers.close();
+            timers.close();
             endListeners.forEach(Runnable::run);
             endListeners.clear();
             onWritable = () -> {};

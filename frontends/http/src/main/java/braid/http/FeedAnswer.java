@@ -1,18 +1,18 @@
 package braid.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import java.io.StringWriter;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
+import braid.host.real.MemoryBudget;
 import braid.json.FeedView;
 import braid.json.Json;
-import braid.host.real.MemoryBudget;
-import braid.model.StreamShares;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.StreamShares;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
 
 /** Sends a {@link FeedView.Detail} as fast as its socket takes it. With an entry for each table in each stream, it can outgrow the heap. */
 final class FeedAnswer {
@@ -35,16 +35,19 @@ final class FeedAnswer {
         this.feed = feed;
         this.shares = new StreamShares(feed);
         this.json = Json.mapper().createGenerator(text);
-        this.held = exchange.newShare(() -> exchange.fail(new BraidException(ErrorCode.OVERLOADED, "This node is short of memory.")));
+        this.held = exchange.newShare(
+                () -> exchange.fail(new BraidException(ErrorCode.OVERLOADED, "This node is short of memory.")));
     }
 
     void start() throws IOException {
         json.writeStartObject();
-        for (Map.Entry<String, JsonNode> field : Json.mapper().valueToTree(FeedView.of(feed)).properties()) {
+        for (Map.Entry<String, JsonNode> field :
+                Json.mapper().valueToTree(FeedView.of(feed)).properties()) {
             json.writeObjectField(field.getKey(), field.getValue());
         }
         json.writeArrayFieldStart("stream_layout");
-        held.set(2L * text.getBuffer().length() + (feed.prefixes().size() + 1L) * feed.tables().size() * ENTRY_BYTES);
+        held.set(2L * text.getBuffer().length()
+                + (feed.prefixes().size() + 1L) * feed.tables().size() * ENTRY_BYTES);
         exchange.onEnd(held::close);
         exchange.onWritable(this::sendPart);
         sendPart();

@@ -121,8 +121,7 @@ final class ResponsePump {
         this.opening = open.opening();
         answer.dateBy(reader::dates);
         this.group = group;
-        this.held =
-                exchange.newShare(this::onEvicted);
+        this.held = exchange.newShare(this::onEvicted);
         for (ReadPosition place : open.places()) {
             places.put(place.cursor().stream(), place);
             starts.put(place.cursor().stream(), place.cursor());

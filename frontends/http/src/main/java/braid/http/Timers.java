@@ -1,8 +1,8 @@
 package braid.http;
 
+import braid.host.Loop;
 import java.util.HashMap;
 import java.util.Map;
-import braid.host.Loop;
 
 /** The timers of one answer, which end with it. One that has run is forgotten, since a long wait may set millions. */
 final class Timers {

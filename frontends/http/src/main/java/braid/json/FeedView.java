@@ -19,14 +19,18 @@ public record FeedView(String name, List<String> tables, List<String> prefixes, 
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed) {
             StreamShares shares = new StreamShares(feed);
-            return new Detail(FeedView.of(feed), IntStream.range(0, feed.streams()).mapToObj(stream -> StreamView.of(feed, stream, shares)).toList());
+            return new Detail(
+                    FeedView.of(feed),
+                    IntStream.range(0, feed.streams())
+                            .mapToObj(stream -> StreamView.of(feed, stream, shares))
+                            .toList());
         }
     }
 
     /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
     public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
         public static StreamView of(Feed feed, int stream, StreamShares shares) {
-SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout());
+            SortedMap<Integer, Share> byShard = shares.of(stream, feed.layout());
             long[] bounds = PartitionSet.union(
                             byShard.values().stream().map(Share::partitions).toList())
                     .bounds();

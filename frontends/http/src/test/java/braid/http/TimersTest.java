@@ -1,11 +1,11 @@
 package braid.http;
 
-import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import braid.host.real.NettyLoop;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class TimersTest {

@@ -29,7 +29,7 @@ public final class ConnectionLimit {
     private final Set<Channel> dialledByFrontends = ConcurrentHashMap.newKeySet();
 
     public ConnectionLimit(int limit, SocketLimit sockets) {
-this.sockets = sockets;
+        this.sockets = sockets;
         this.limit = limit;
     }
 
@@ -87,7 +87,7 @@ this.sockets = sockets;
     /** Notes a connection that one of this node's frontends is making. It needs no place, since its callers have theirs. */
     public void expectFrontend(Channel dialled) {
         sockets.count(dialled);
-dialledByFrontends.add(dialled);
+        dialledByFrontends.add(dialled);
         var unused = dialled.closeFuture().addListener(closed -> dialledByFrontends.remove(dialled));
     }
 
@@ -99,15 +99,15 @@ dialledByFrontends.add(dialled);
         if (strangers.contains(channel)) {
             if (lingering.contains(channel) && lingering.size() <= limit) {
                 sockets.removeStranger(channel);
-return strangers.remove(channel);
+                return strangers.remove(channel);
             }
             if (clients.size() < limit && lingering.size() < limit && sockets.hasPlaceBeside(clients.size())) {
                 clients.add(channel);
             } else if (!isFromFrontend(channel)) {
                 return false;
-}
-strangers.remove(channel);
-sockets.removeStranger(channel);
+            }
+            strangers.remove(channel);
+            sockets.removeStranger(channel);
         }
         return true;
     }
@@ -130,7 +130,7 @@ sockets.removeStranger(channel);
     }
 
     private synchronized void forget(Channel channel) {
-sockets.removeStranger(channel);
+        sockets.removeStranger(channel);
         strangers.remove(channel);
         clients.remove(channel);
     }

@@ -130,9 +130,9 @@ final class NettyNetwork implements Network {
 
     private void accept(SocketChannel channel, Function<Connection, Connection.Listener> acceptor) {
         if (!options.sockets().admit(channel)) {
-return;
-}
-if (options.socketThreads() == 0) {
+            return;
+        }
+        if (options.socketThreads() == 0) {
             adopt(channel, this, connection -> connection.setListener(acceptor.apply(connection)));
             return;
         }

@@ -19,7 +19,7 @@ public record NetworkOptions(
         Consumer<SocketChannel> onAccept,
         BiConsumer<SocketChannel, Address> onDial,
         MemoryBudget budget,
-SocketLimit sockets) {
+        SocketLimit sockets) {
     public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, 0, channel -> {}, (channel, address) -> {});
 
     public NetworkOptions(
@@ -49,6 +49,11 @@ SocketLimit sockets) {
     /** Uses socket threads if the machine has cores to spare for them. */
     public NetworkOptions withSpareCores() {
         return new NetworkOptions(
-                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial, budget, sockets);
+                maxConnections,
+                Math.min(4, Runtime.getRuntime().availableProcessors() / 3),
+                onAccept,
+                onDial,
+                budget,
+                sockets);
     }
 }

@@ -1,11 +1,11 @@
 package braid.host.real;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.lang.management.ManagementFactory;
+import braid.model.FairShare;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
-import braid.model.FairShare;
+import java.lang.management.ManagementFactory;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Counts the sockets of all of a node's ports against the process's limit of open files, so that some are always left for

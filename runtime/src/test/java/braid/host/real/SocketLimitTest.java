@@ -1,14 +1,15 @@
 package braid.host.real;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.DefaultChannelId;
-import io.netty.channel.Channel;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class SocketLimitTest {
     private final SocketLimit sockets = new SocketLimit(1024);
@@ -24,7 +25,10 @@ class SocketLimitTest {
         Channel client = connect(kafka);
         ConnectionLimit.seat(client, "connections");
 
-        assertThat(accepted).filteredOn(Channel::isOpen).hasSizeBetween(600, 768).contains(client);
+        assertThat(accepted)
+                .filteredOn(Channel::isOpen)
+                .hasSizeBetween(600, 768)
+                .contains(client);
     }
 
     @Test
@@ -43,7 +47,8 @@ class SocketLimitTest {
 
     @Test
     void socketsThatNoThreadHasComeToYetCountToo() {
-        assertThat(Stream.generate(() -> new EmbeddedChannel()).limit(1000).filter(sockets::admit)).hasSize(768);
+        assertThat(Stream.generate(() -> new EmbeddedChannel()).limit(1000).filter(sockets::admit))
+                .hasSize(768);
     }
 
     private Channel connect(ConnectionLimit port) {

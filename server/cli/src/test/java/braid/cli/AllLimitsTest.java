@@ -1,42 +1,44 @@
 package braid.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.concurrent.TimeUnit;
-import java.util.Iterator;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import java.io.OutputStream;
-import java.io.InputStream;
-import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.GroupProtocol.GroupSummary;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
 import braid.client.Start;
 import braid.group.GroupRouter;
-import braid.model.ErrorCode;
-import braid.model.BraidException;
-import braid.client.BraidClient;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
-import java.util.concurrent.CompletableFuture;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.MonitorProtocol.Diagnose;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes with the least heap are taken to several documented limits together, asked for all, and restarted. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 final class AllLimitsTest {
     private static final int AT_ONCE = 64;
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private LocalCluster cluster;
     private BraidClient client;
 
@@ -54,11 +56,16 @@ final class AllLimitsTest {
 
     @Test
     void aWideFeedAFullCatalogAndAShardFullOfGroupsAreListedAndSurviveARestart() throws Exception {
-        List<String> tables = IntStream.range(0, 1000).mapToObj("customer_%04d_orders"::formatted).toList();
+        List<String> tables = IntStream.range(0, 1000)
+                .mapToObj("customer_%04d_orders"::formatted)
+                .toList();
         tables.forEach(name -> client.await(client.admin().createTable(name, 5000, "/", 1)));
         client.await(client.admin().createFeed("all", tables, 4096));
-        List<String> prefixes = IntStream.range(0, 30).mapToObj(i -> i + "/" + "語".repeat(5000)).toList();
-        assertThat(madeUntilFull(IntStream.range(0, 20).mapToObj(i -> "wide" + i).iterator(), 1,
+        List<String> prefixes =
+                IntStream.range(0, 30).mapToObj(i -> i + "/" + "語".repeat(5000)).toList();
+        assertThat(madeUntilFull(
+                        IntStream.range(0, 20).mapToObj(i -> "wide" + i).iterator(),
+                        1,
                         name -> client.admin().createFeed(name, tables.subList(0, 1), prefixes, 1)))
                 .isBetween(7, 9);
         int shards = client.await(client.describe("all")).shards();
@@ -66,7 +73,8 @@ final class AllLimitsTest {
                 .mapToObj(i -> "語".repeat(248) + i)
                 .filter(name -> GroupRouter.shardOf(name, shards) == 0)
                 .iterator();
-        int groups = madeUntilFull(names, AT_ONCE, name -> client.groups().checkpoints(name, tables.get(0), Start.earliest()));
+        int groups = madeUntilFull(
+                names, AT_ONCE, name -> client.groups().checkpoints(name, tables.get(0), Start.earliest()));
         assertThat(groups).isBetween(6000, 8000);
 
         assertThat(bytesOf(0, "/v1/feeds/all")).isGreaterThan(100_000_000);
@@ -89,7 +97,8 @@ final class AllLimitsTest {
     private int madeUntilFull(Iterator<String> names, int atOnce, Function<String, CompletableFuture<?>> make) {
         int made = 0;
         for (int tried = 0; made == tried; tried += atOnce) {
-            for (CompletableFuture<?> each : Stream.generate(names::next).limit(atOnce).map(make).toList()) {
+            for (CompletableFuture<?> each :
+                    Stream.generate(names::next).limit(atOnce).map(make).toList()) {
                 try {
                     client.await(each);
                     made++;
@@ -103,7 +112,14 @@ final class AllLimitsTest {
 
     private void askForAll() throws Exception {
         for (int node = 0; node < 3; node++) {
-            for (String path : List.of("/v1/tables", "/v1/feeds", "/v1/feeds/wide0", "/v1/groups", "/v1/status", "/v1/overview", "/metrics")) {
+            for (String path : List.of(
+                    "/v1/tables",
+                    "/v1/feeds",
+                    "/v1/feeds/wide0",
+                    "/v1/groups",
+                    "/v1/status",
+                    "/v1/overview",
+                    "/metrics")) {
                 assertThat(bytesOf(node, path)).isPositive();
             }
         }
@@ -111,7 +127,8 @@ final class AllLimitsTest {
     }
 
     private long bytesOf(int node, String path) throws Exception {
-        HttpRequest get = HttpRequest.newBuilder(URI.create("http://" + cluster.httpAddress(node) + path)).build();
+        HttpRequest get = HttpRequest.newBuilder(URI.create("http://" + cluster.httpAddress(node) + path))
+                .build();
         HttpResponse<InputStream> answer = http.send(get, HttpResponse.BodyHandlers.ofInputStream());
         try (InputStream body = answer.body()) {
             assertThat(answer.statusCode()).as(path).isEqualTo(200);

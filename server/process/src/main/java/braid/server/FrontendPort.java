@@ -46,7 +46,7 @@ final class FrontendPort implements AutoCloseable {
         InetSocketAddress resolved = address.resolve();
         String name = frontend.settings().listen().name().replace(".listen", "");
         this.places = new ConnectionLimit(Settings.maxConnectionsIn(shared.configuration()), atNode.sockets());
-NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
+        NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
         NetworkOptions options = secured.withHandlers(
                 secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));
         this.workers = IntStream.range(
@@ -79,9 +79,9 @@ NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             SocketChannel channel = (SocketChannel) accepted;
             if (!places.sockets().admit(channel)) {
-return;
-}
-Worker worker = workers.get(next);
+                return;
+            }
+            Worker worker = workers.get(next);
             next = (next + 1) % workers.size();
             channel.pipeline().addLast(worker);
             var unused = worker.loop.eventLoop().register(channel);

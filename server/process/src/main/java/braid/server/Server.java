@@ -1,6 +1,5 @@
 package braid.server;
 
-import braid.host.real.SocketLimit;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -8,6 +7,7 @@ import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
+import braid.host.real.SocketLimit;
 import braid.host.real.Watchdog;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -39,7 +39,7 @@ public final class Server implements AutoCloseable {
     private static final Duration LONGEST_TASK = Duration.ofMinutes(1);
 
     private final MemoryBudget budget = MemoryBudget.ofHeap();
-private final SocketLimit sockets = SocketLimit.ofProcess();
+    private final SocketLimit sockets = SocketLimit.ofProcess();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<FrontendPort> frontends = new ArrayList<>();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
@@ -55,7 +55,8 @@ private final SocketLimit sockets = SocketLimit.ofProcess();
         this.protection = Protection.of(file);
         NetworkOptions network = NetworkOptions.DEFAULT
                 .withMaxConnections(Settings.maxConnectionsIn(file))
-                .withBudget(budget).withSockets(sockets)
+                .withBudget(budget)
+                .withSockets(sockets)
                 .withSpareCores();
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
@@ -121,8 +122,9 @@ private final SocketLimit sockets = SocketLimit.ofProcess();
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters(), loops);
                 Tenants tenants = node.context().counters().tenants();
-                long placesOfAPort = sockets.places() / (1 + Frontend.allIn(file).size());
-tenants.limitConnections((int) Math.min(Settings.maxConnectionsIn(file), placesOfAPort));
+                long placesOfAPort =
+                        sockets.places() / (1 + Frontend.allIn(file).size());
+                tenants.limitConnections((int) Math.min(Settings.maxConnectionsIn(file), placesOfAPort));
                 tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
                 GracefulShutdown.arrange(node, host, failure);
