@@ -21,3 +21,15 @@ def fill(n):
             with contextlib.suppress(OSError):
                 while True:
                     other.write(bytes(size))
+
+
+def faulty_disk(cluster, n):
+    """Returns a function that sets the disk's fault, in the words of baddisk.c."""
+    sh('gcc', '-shared', '-fPIC', '-O1', '-U_FORTIFY_SOURCE', '-o', 'baddisk.so', SUITE / 'programs/baddisk.c', '-ldl')
+    cluster.env[n] = {'LD_PRELOAD': os.path.abspath('baddisk.so'), 'BAD_DISK': os.path.abspath(f'disk{n}')}
+    return Path(f'disk{n}.fault').write_text
+
+
+def files_with(text):
+    """Returns the files of all nodes that hold a text."""
+    return sh('grep', '-rlsF', text, *Path().glob('disk*'), check=False).stdout.split()
