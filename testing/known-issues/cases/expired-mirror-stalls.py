@@ -24,4 +24,4 @@ copier = mirror(c, target)
 need('an error or the copy', lambda: copier.lines('TopicAuthorizationException') or has(b'later'), 120, 1)
 copied = until(lambda: has(b'later'), 10)
 states = [json.loads(record.value())['state'] for record in read('mm2-status.braid.internal') if record.key() == b'status-task-MirrorSourceConnector-0']
-verdict(states[-1] == 'RUNNING' and not copied, f'its task is {states[-1]}, and a later record is copied: {copied}')
+verdict(copier.alive() and 'FAILED' not in states and not copied, f'its task is {states[-1]}, and a later record is copied: {copied}')
