@@ -1,0 +1,18 @@
+# Tests that failed now and then
+
+CI refused three stretches of work in a row. Each failure was seen too late, and each run showed only the first module's.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `SteppingOverTest` (RW5, CD28) | [A bug](bugs/seek-refused-after-a-leave.md), not the one that was guessed | Fixed in the product |
+| `KafkaSecurityTest` (CD23) | [A bug](bugs/revoked-consumer-got-a-false-cause.md) | Fixed in the product |
+| `MovedFolderTest` (CD22) | A bug: a restore's name could be used twice | Fixed in the product |
+| A port in use (CD26) | Seven tests closed a port and used it later | They reserve it, or hold it with a bound socket |
+| `DebeziumTest`'s hang (CD24) | Not traced. Two whole runs of 50 cases at a load of 50 to 70 did not hang. | Connect's stop and each statement have a limit |
+| `MemoryTest`'s EOF (CD25) | Not traced, and not seen again | Unchanged |
+| `ManualTest` (RW7, CD27) | A slip in a page that was never released | It runs first, with the formatter and the architecture's test |
+
+Every test has ten minutes, in a thread of its own, and a failure prints its processes' logs and threads (`FailureReport`).
+
+**How many JVMs (CD21).** Eight modules at once with four JVMs each allowed 32. Now two modules run at once. Maven then took about 24 minutes against 21, both beside much other work; one module at a time would have taken 40, by the modules' sum.
+Debezium's cases were the longest path, at 987 s with one that timed out, and take 587 s two at a time.
