@@ -282,3 +282,32 @@ Changes that are not listed are mechanical or stricter.
 | `SimTeam` | A worker with own cursors joins again after `NOT_FOUND`. In seed 2400246 at 4c6e8a3a a rollback took the group, both workers ended so, and nobody was left to bring the database's lost cursor. | Yes. The rule that the team must be told is unchanged. |
 | `ExpiryTest.norIfItsTrimCouldNotWaitForANote` | Its story now passes, as `norIfItIsTrimmedOnFullDisks`. The test that is expected to fail has disks that stay full, and a power cut. | Yes. The new one also demands that an earlier cursor expires. |
 | `StandingGroup` | A coordinator may also call a checkpoint expired once a leader has trimmed a later change of the feed. In seed 2001970 it had, and a read was still served for under 400 ms. | Yes. A change after the checkpoint must really have been trimmed. |
+
+## Review of 0.6.1
+
+A model that wrote none of these changes read the diff of every changed test and checker. It ran an earlier form only where a row says so.
+Changes that are not listed are mechanical (ports, signatures, shared set-up) or only add cases or checks.
+
+| Test or check | Verdict |
+| --- | --- |
+| `KafkaProducersTest`, busy producers | **Looser than the manual.** Two seeds are back, but the new bound of five for each node counts rounds of writes, and a round can be several batches. Run, a partition failed up to 49 batches, where the manual's allowances add up to 41. **Restored** beside it as a count of batches, which is expected to fail. The excess was not traced. |
+| `FreeingRoomTest.fillWithHistory` | **Needlessly looser.** It filled every disk to the last byte, which made "is full" trivial. **Restored** for ordinary disks. Run in its old form, a disk that copies on write keeps 7,930 bytes, and its node is behind and not ready, but not called full. The real threshold is 512 KiB, so that demand was wrong for these small windows. A new case shows that retention frees that disk too. |
+| `SimHttpReader`, starts by time | As strict. A start may lie before its time, but then no acknowledged write may follow it (unless the run has a loss). Stricter in that a start in the past misses no later write. |
+| `ConsentTest`, an equal log | As strict. It blocks the repair so that the history stays damaged. A new test covers the repair and demands all 500 changes. |
+| `LostFactsTest`, two tests | The same assertions, but **narrower by design:** a node that is down throughout an announcement now needs an empty folder. Run, all three old cases fail: that node stays lost, or the wait never ends. This costs availability, and the manual says so. |
+| `NewerFolderTest`, the outvoted founder | As strict. Two tests replace it, with and without a saved record. The node refuses commands instead of stopping, with the same advice. |
+| `TwoHistoriesTest`, five voters | As strict. Only the way to five voters differs. |
+| `SoleCopyTest`, a missing journal | As strict. The refusal must name the stronger consent. |
+| `JournalTest`, `SparesTest` | Looser by exactly the 20 bytes of a file that every node now keeps. |
+| `KafkaLossesTest`, `LostGroupsTest`, Kafka's `RecoveryTest`, `KafkaGroupLog` | Stricter on silence: a group stays stopped until it is resumed. **Looser by design:** a member that lost nothing no longer crosses the gap by itself. |
+| The audit's `StopCheck` and `LossScenarios` | **Looser by design,** in the same way, and only across a loss that did not spare every partition. The new step checks the groups that are listed as stopped, and does not demand that any is. |
+| `AbandonedWorkTest` | As strict. It demands another exact error. |
+| The simulation's `Traffic` and `SimKafkaProducer` | Harder workloads, with **a broad excuse:** once a producer has cut one retry anew, one kind of refusal is allowed in all its partitions for the rest of the run. Only the new kinds of producer have it. Every seed's story differs, and no sarama writes through a series of losses. |
+| `LossSeries`, `Restorer`, `SimHost`, `SmallHeapFixture` | Stricter: reused names, newer folders, and no survived bug. |
+| `ToldWritersTest` | Stricter on repeats: one more batch must be refused until the refusal has arrived. |
+| `WritingTest`, a retry that others have passed | Stricter. Only a client that is known to keep its numbers is told "saved". |
+| `LimitsTest` | **Looser by design:** a write request may have up to 100 MiB. Any other is still closed above 8 MiB. |
+| `KafkaWatermarksTest`, `ReadinessTest` | As strict, for the new message and structure. One count of looks fell to 0. |
+| `KafkaHeadStartTest` | Stricter. The expected failure must pass. |
+| `EventfulUpgradeTest`, `UpgradeTest`, `StoredFormatsTest` | Stricter. The exceptions are for the added release only, and it is asserted which groups are stopped. No stored line was removed. |
+| `DebeziumTest`, HTTP's `ManualTest` | As strict. They fail sooner when a program hangs or ends. |

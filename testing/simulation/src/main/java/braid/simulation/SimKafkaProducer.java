@@ -164,6 +164,13 @@ final class SimKafkaProducer {
         }
     }
 
+    int mostFailedBatchesInAPartition() {
+        return partitions.values().stream()
+                .mapToInt(each -> each.refusedBatches)
+                .max()
+                .orElse(0);
+    }
+
     boolean isDone() {
         return unanswered == 0 || !host.isUp();
     }
@@ -205,6 +212,7 @@ final class SimKafkaProducer {
         private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
         private String node = client.anyNode();
         private int failures;
+        private int refusedBatches;
         private int epoch;
         private int nextSequence;
         private boolean oldestHasExpired;
@@ -382,6 +390,7 @@ final class SimKafkaProducer {
                 batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
+                refusedBatches++;
                 onRefused.accept(error);
                 reports.onFinalError();
                 goOnAfter(batch);

@@ -16,20 +16,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has filled with history gets its room back with no help by hand. */
 class FreeingRoomTest extends Story {
     private static final Tuning LONG_FILES = tuning(4_096, 64, 1_024, 64 << 10);
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retentionFreesASingleFullDisk(boolean copiesOnWrite) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void retentionFreesASingleFullDisk(boolean copiesOnWrite, boolean toTheLastByte) {
         start(new Plan(3, 3, keeping(Duration.ofSeconds(40)), LONG_FILES), 30, 1);
         if (copiesOnWrite) {
-            node(2).host.disk().copyOnWrite();
+            fillACopyingDisk(node(2), toTheLastByte);
+        } else {
+            fillWithHistory(node(2));
         }
-        fillWithHistory(node(2));
         List<String> expiring = historyFilesOf(node(2));
 
         for (int second = 0; second < 60; second++) {
@@ -44,8 +44,7 @@ class FreeingRoomTest extends Story {
     @Test
     void aNodeWhoseFullDiskCopiesOnWriteStartsAndIsFreed() {
         start(new Plan(3, 3, keeping(Duration.ofSeconds(40)), LONG_FILES), 30, 1);
-        node(2).host.disk().copyOnWrite();
-        fillWithHistory(node(2));
+        fillACopyingDisk(node(2), true);
 
         for (int start = 0; start < 3; start++) {
             node(2).host.kill();
@@ -193,11 +192,24 @@ class FreeingRoomTest extends Story {
     private void fillWithHistory(SimNode node) {
         node.host.disk().fill(1_000_000);
         writeMegabytes(4);
-        // The last write that fits can leave a few kilobytes, which with these small windows do not count as full.
-        assertThat(node.host.disk().freeBytes()).isLessThan(20_000);
-        node.host.disk().fill(0);
         pass(2);
         assertThat(node.node().shards().replicas().isDiskFull()).isTrue();
+    }
+
+    /** The last write that fits can leave a few kilobytes, which with these small windows do not count as full. */
+    private void fillACopyingDisk(SimNode node, boolean toTheLastByte) {
+        node.host.disk().copyOnWrite();
+        node.host.disk().fill(1_000_000);
+        writeMegabytes(4);
+        assertThat(node.host.disk().freeBytes()).isLessThan(20_000);
+        if (toTheLastByte) {
+            node.host.disk().fill(0);
+        }
+        pass(2);
+        assertThat(isReady(node)).isFalse();
+        if (toTheLastByte) {
+            assertThat(node.node().shards().replicas().isDiskFull()).isTrue();
+        }
     }
 
     private void writeMegabytes(int count) {

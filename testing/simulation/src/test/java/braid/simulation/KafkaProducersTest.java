@@ -402,15 +402,7 @@ class KafkaProducersTest {
     })
     void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(
             long seed, int shard, boolean deposedLeaderSurvives, Library library) {
-        start(seed, 6);
-        List<SimKafkaProducer> producers = List.of(tolerantProducer(library), tolerantProducer(library));
-        keepWriting(producers, 300);
-        SimNode survivor = deposedLeaderSurvives ? cluster.leaderOf(shard).orElseThrow() : followerOf(shard);
-        List<SimNode> peers = new ArrayList<>(cluster.replicasOf(shard));
-        peers.forEach(peer -> world.network().cut(survivor.name(), peer.name()));
-        keepWriting(producers, 4_000);
-        recoverFrom(survivor, shard);
-        keepWriting(producers, 2_000);
+        List<SimKafkaProducer> producers = recoverUnderLoad(seed, shard, deposedLeaderSurvives, library);
 
         for (SimKafkaProducer producer : producers) {
             assertThat(producer.failed).isNotEmpty();
@@ -425,6 +417,24 @@ class KafkaProducersTest {
                     .map(Write::value)
                     .isSubsetOf(values);
         }
+    }
+
+    /** The manual allows the next batch, five under way, five for their timestamps, and five for each node. */
+    @ExpectedToFail
+    void aBusyJavaProducerFailsNoMoreBatchesThanTheManualSays() {
+        List<SimKafkaProducer> producers = new ArrayList<>();
+        for (int seed = 1; seed <= 6; seed++) {
+            int shard = seed >= 3 && seed <= 5 ? 1 : 0;
+            for (SimKafkaProducer producer : recoverUnderLoad(seed, shard, seed != 2 && seed != 4, Library.JAVA)) {
+                assertWritesGoOn(producer, 5 * cluster.nodes.size());
+                producers.add(producer);
+            }
+        }
+
+        assertThat(producers)
+                .map(SimKafkaProducer::mostFailedBatchesInAPartition)
+                .as(ExpectedToFail.SYMPTOM)
+                .allMatch(batches -> batches <= 1 + 5 + 5 + 5 * cluster.nodes.size());
     }
 
     @ParameterizedTest
@@ -580,6 +590,20 @@ class KafkaProducersTest {
     private SimKafkaProducer tolerantProducer(Library library) {
         return new SimKafkaProducer(cluster, true, library)
                 .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
+    }
+
+    private List<SimKafkaProducer> recoverUnderLoad(
+            long seed, int shard, boolean deposedLeaderSurvives, Library library) {
+        start(seed, 6);
+        List<SimKafkaProducer> producers = List.of(tolerantProducer(library), tolerantProducer(library));
+        keepWriting(producers, 300);
+        SimNode survivor = deposedLeaderSurvives ? cluster.leaderOf(shard).orElseThrow() : followerOf(shard);
+        List<SimNode> peers = new ArrayList<>(cluster.replicasOf(shard));
+        peers.forEach(peer -> world.network().cut(survivor.name(), peer.name()));
+        keepWriting(producers, 4_000);
+        recoverFrom(survivor, shard);
+        keepWriting(producers, 2_000);
+        return producers;
     }
 
     private void keepWriting(List<SimKafkaProducer> producers, int millis) {
