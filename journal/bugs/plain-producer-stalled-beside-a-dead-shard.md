@@ -6,9 +6,12 @@
 
 **Cause.** Answers leave in order, and a plain write waited for as long as its connection lasted.
 
-**Fix.** After 0.5 s the frontend asks the shard's leader, which answers however busy it is. If that is silent for 2.5 s, the batch is withdrawn and gets `REQUEST_TIMED_OUT`, once a saved batch waits behind it or half of
-its timeout is over. A batch for several shards is not begun while one is silent, or each retry would repeat its other parts. To refuse every slow write would reorder a flood's batches with no fault.
+**A fix that was undone.** If a shard's leader was silent for 3 s, its batch was withdrawn with `REQUEST_TIMED_OUT`, once a saved batch waited behind it or half of its timeout was over.
+A batch for several shards was refused while one was silent.
 
-**Cost.** An outage of over 3 s can now cause a retry, which may be out of order, where the write used to wait.
+An independent test of default clients showed that this was worse than the stall. With two of six nodes paused for 4 to 20 s, 10 to 22 of librdkafka's 50 keys ended on an old value, with no error, and sarama saved records twice
+or used up its retries. The connection's newer batches for the shard were taken, and passed the withdrawn one's retry. So batches wait again, in order.
 
-**Test.** `PlainProducersTest.aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers`.
+**What is left.** The stall is open. A fix must keep newer batches behind a retry, which a plain producer does not mark as one.
+
+**Tests.** In `PlainProducersTest`, `aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers` is expected to fail, and `aKeyEndsOnItsNewestValueAfterAnOutage` guards the order.

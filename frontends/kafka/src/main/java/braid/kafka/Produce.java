@@ -245,13 +245,7 @@ final class Produce {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
             return call.connection()
                     .writes
-                    .write(
-                            call.caller(),
-                            table,
-                            decoded.changes(),
-                            assurance,
-                            patienceMillis * 1000,
-                            call.request().acks() != 0);
+                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
         }
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);

@@ -29,39 +29,18 @@ import java.util.concurrent.CompletableFuture;
  * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
  * full disks only if none of its batch was saved. A batch for several shards is begun only if all have room, and if a disk
  * then fills under it, the rest waits for a while. A batch for a pinned table is never divided.
- *
- * <p>Answers leave in order. So a batch for a shard that does not answer is given up once a saved one waits behind it, or before
- * its producer would hang up and send them all again.
  */
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
     private static final long ROOM_PAUSE_MICROS = 500_000;
-    private static final long PROBE_AFTER_MICROS = 500_000;
 
     /**
      * A part that waits for its shard.
      *
+     * @param waitsUntil the loop's time until which it is tried again on full disks
      * @param saved completes with its first change's Kafka offset, which has a meaning only in a pinned table
      */
-    private record Piece(Part part, Turn turn, CompletableFuture<Long> saved) {}
-
-    /**
-     * A producer's batch.
-     *
-     * @param patienceMicros within which the producer should be answered, or 0 if it has named no timeout
-     * @param isAwaited false with acks=0, when nobody would send it again
-     */
-    private record Turn(
-            long number, int table, boolean isDivided, long begunAt, long patienceMicros, boolean isAwaited) {
-        /** Returns until when its parts are tried again on full disks. */
-        long waitsUntil() {
-            return isDivided ? begunAt + patienceMicros : Long.MIN_VALUE;
-        }
-
-        boolean isOverdueAt(long now) {
-            return patienceMicros > 0 && now - begunAt >= patienceMicros;
-        }
-    }
+    private record Piece(Part part, long waitsUntil, CompletableFuture<Long> saved) {}
 
     private final Loop loop;
     private final WriteScope errand;
@@ -71,8 +50,6 @@ final class WriteQueue {
     private final Map<Integer, ArrayDeque<Piece>> following = new HashMap<>();
 
     private long unsavedBytes;
-    private long turns;
-    private long lastSavedTurn;
 
     /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
@@ -92,23 +69,21 @@ final class WriteQueue {
     }
 
     /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
-    CompletableFuture<Long> write(
-            Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean isAwaited) {
+    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
-        Turn turn = new Turn(++turns, table.id(), isDivided, loop.nowMicros(), patienceMicros, isAwaited);
+        long waitsUntil = isDivided ? loop.nowMicros() + patienceMicros : Long.MIN_VALUE;
         List<CompletableFuture<Long>> writes = new ArrayList<>();
         busy = true;
         return caller.rooms
                 .require(table.id(), isDivided ? parts.byShard().keySet() : Set.of())
-                .thenRun(() -> offer(caller, assurance, parts, turn, writes))
+                .thenRun(() -> offer(caller, assurance, parts, waitsUntil, writes))
                 .whenComplete((done, failure) -> {
                     busy = false;
                     giveTurnsSoon();
                 })
                 .thenCompose(all -> outcomeOf(writes))
-                .thenRun(() -> lastSavedTurn = Math.max(lastSavedTurn, turn.number))
                 .thenCompose(saved -> assurance.confirm())
                 .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
@@ -142,12 +117,12 @@ final class WriteQueue {
     }
 
     private void offer(
-            Caller caller, Assurance assurance, Parts parts, Turn turn, List<CompletableFuture<Long>> writes) {
+            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Long>> writes) {
         parts.byShard().forEach((shard, inOrder) -> {
             boolean idle = !following.containsKey(shard);
             ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
             for (Part part : inOrder) {
-                queue.add(new Piece(part, turn, new CompletableFuture<>()));
+                queue.add(new Piece(part, waitsUntil, new CompletableFuture<>()));
                 writes.add(queue.getLast().saved.thenApply(offset -> {
                     assurance.onPartSaved(shard);
                     return offset;
@@ -173,35 +148,25 @@ final class WriteQueue {
             starts.add(batch.count() - queue.element().part.count());
             pieces.add(queue.remove());
         }
-        WriteScope scope = errand.part();
-        long waitsUntil = pieces.stream()
-                .mapToLong(piece -> piece.turn.waitsUntil())
-                .max()
-                .orElseThrow();
-        CompletableFuture<Ack> saved = save(caller, scope, batch, waitsUntil);
-        if (pieces.stream().allMatch(piece -> piece.turn.isAwaited)) {
-            watch(caller, scope, pieces.get(0), saved);
-        }
-        var unused = saved.whenCompleteAsync(
-                (ack, failure) -> {
-                    unsavedBytes -= batch.bytes();
-                    // What was to follow a withdrawn batch must not pass its retry.
-                    while (failure != null && scope.whyWithdrawn() != null && !queue.isEmpty()) {
-                        unsavedBytes -= queue.element().part.bytes();
-                        pieces.add(queue.remove());
-                    }
-                    giveTurnsSoon();
-                    sendNext(caller, shard, queue);
-                    for (int i = 0; i < pieces.size(); i++) {
-                        Piece piece = pieces.get(i);
-                        if (failure == null) {
-                            piece.saved.complete(offsetOf(ack, starts.get(i)));
-                        } else {
-                            piece.saved.completeExceptionally(failure);
-                        }
-                    }
-                },
-                loop);
+        var unused = save(
+                        caller,
+                        batch,
+                        pieces.stream().mapToLong(Piece::waitsUntil).max().orElseThrow())
+                .whenCompleteAsync(
+                        (ack, failure) -> {
+                            unsavedBytes -= batch.bytes();
+                            giveTurnsSoon();
+                            sendNext(caller, shard, queue);
+                            for (int i = 0; i < pieces.size(); i++) {
+                                Piece piece = pieces.get(i);
+                                if (failure == null) {
+                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
+                                } else {
+                                    piece.saved.completeExceptionally(failure);
+                                }
+                            }
+                        },
+                        loop);
     }
 
     /** A shard can know that a repeat is saved, and no longer where. */
@@ -209,31 +174,14 @@ final class WriteQueue {
         return ack.sequences().length == 0 ? Outcome.NO_OFFSET : ack.offsetOf(change);
     }
 
-    private void watch(Caller caller, WriteScope scope, Piece first, CompletableFuture<Ack> saved) {
-        Loop.Timer timer = loop.schedule(PROBE_AFTER_MICROS, () -> {
-            var unused = caller.rooms
-                    .isSilent(first.turn.table, first.part.shard())
-                    .thenAccept(isSilent -> {
-                        if (isSilent
-                                && (lastSavedTurn > first.turn.number || first.turn.isOverdueAt(loop.nowMicros()))) {
-                            scope.withdraw(ShardSpace.silent(first.part.shard()));
-                        } else {
-                            watch(caller, scope, first, saved);
-                        }
-                    });
-        });
-        var unused = saved.whenComplete((ack, failure) -> timer.cancel());
-    }
-
-    private CompletableFuture<Ack> save(Caller caller, WriteScope scope, Part batch, long waitsUntil) {
+    private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
         return caller.sessions
-                .save(scope, batch)
+                .save(errand, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
-                .exceptionallyCompose(
-                        failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL) && loop.nowMicros() < waitsUntil
-                                ? Broker.pause(loop, ROOM_PAUSE_MICROS)
-                                        .thenCompose(later -> save(caller, scope, batch, waitsUntil))
-                                : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
+                                && loop.nowMicros() < waitsUntil
+                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, batch, waitsUntil))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static boolean foundNoRoom(CompletableFuture<Long> write) {

@@ -16,24 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteScope {
     private final FrontendContext context;
-    private final @Nullable WriteScope whole;
     private final List<CompletableFuture<Void>> awaitingAnswers = new ArrayList<>();
     private @Nullable BraidException withdrawn;
     private long unanswered;
     private long lapseAt;
 
     public WriteScope(FrontendContext context) {
-        this(context, null);
-    }
-
-    private WriteScope(FrontendContext context, @Nullable WriteScope whole) {
         this.context = context;
-        this.whole = whole;
-    }
-
-    /** Returns a scope for some of this writing, which can also be withdrawn alone. */
-    public WriteScope part() {
-        return new WriteScope(context, this);
     }
 
     /** Sees to it that nothing more is sent, and returns the first reason that was given for that. */
@@ -44,9 +33,7 @@ public final class WriteScope {
 
     /** Returns why nothing more may be sent, or null. A node that sends its clients away ends every errand. */
     public @Nullable BraidException whyWithdrawn() {
-        BraidException why =
-                whole != null ? whole.whyWithdrawn() : context.trouble().orElse(null);
-        return why != null ? withdraw(why) : withdrawn;
+        return context.trouble().map(this::withdraw).orElse(withdrawn);
     }
 
     /** Returns why nothing may be sent just now, or null. After a stall, the sockets must first show who has left. */
@@ -58,17 +45,11 @@ public final class WriteScope {
 
     /** Notes a copy that a leader may take until this time of the loop. */
     public void onSent(long validUntil) {
-        if (whole != null) {
-            whole.onSent(validUntil);
-        }
         unanswered++;
         lapseAt = Math.max(lapseAt, validUntil);
     }
 
     public void onAnswered() {
-        if (whole != null) {
-            whole.onAnswered();
-        }
         if (--unanswered == 0) {
             List.copyOf(awaitingAnswers).forEach(each -> each.complete(null));
         }
