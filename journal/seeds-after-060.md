@@ -1,0 +1,21 @@
+# Fresh seeds after the fixes to 0.6.0
+
+On f291f946, 1,197 of the 1,200 seeds from 61000000 passed and 3 failed. On 0.6.0, 9 of 20,000 had failed, but the simulation
+has gained clients and checks since, so the rates do not compare. Replay with `./braid simulate --runs 1 --seed N` on that commit.
+None is fixed, and none has a scenario test yet.
+
+| Seed | What the checker says | What is known |
+| --- | --- | --- |
+| 61001095, 61001105 | A write has two positions. | A Kafka producer's unacknowledged record is saved twice. |
+| 61000372 | A minute was not enough for Turnover to catch up. | A team of Java workers, after a restore of 12 nodes and 200 shards. Not traced: it may be the product or the checker. |
+
+## Seed 1211
+
+It fails in `RivalHistories` on 8306f7df and passes on f291f946. That shows no fix, since its story no longer has a second recovery.
+
+On 8306f7df one side recovers only the catalog, and the other only shards 1 and 2, on node 4. After they meet, `LostRecoveries`
+gives the catalog the records of those two recoveries, and nodes 3 and 5 copy the shards from node 4. Then every replica of both
+shards is set aside, and a minute later they have no leader although all nodes are up. So it is an outage of the product.
+Why they are set aside is not traced, nor whether 0.6.0 does the same.
+
+`RivalHistories` alone passed on f291f946 for the 725 seeds from 61100000, of which 201 had two recoveries.
