@@ -1,13 +1,13 @@
 # Fresh seeds after the fixes to 0.6.0
 
-On f291f946, 1,197 of the 1,200 seeds from 61000000 passed and 3 failed. On 0.6.0, 9 of 20,000 had failed, but the simulation
+On f291f946, 1,497 of the 1,500 seeds from 61000000 passed and 3 failed. On 0.6.0, 9 of 20,000 had failed, but the simulation
 has gained clients and checks since, so the rates do not compare. Replay with `./braid simulate --runs 1 --seed N` on that commit.
 None is fixed, and none has a scenario test yet.
 
 | Seed | What the checker says | What is known |
 | --- | --- | --- |
-| 61001095, 61001105 | A write has two positions. | A Kafka producer's unacknowledged record is saved twice. |
-| 61000372 | A minute was not enough for Turnover to catch up. | A team of Java workers, after a restore of 12 nodes and 200 shards. Not traced: it may be the product or the checker. |
+| 61001095, 61001105 | A write has two positions. | The product. An idempotent Kafka producer's record is saved twice in a hashed table. A trace of the producer shows that it sent the batch once, so the repeat arises inside the cluster. |
+| 61000372 | A minute was not enough for Turnover to catch up. | After a restore of 12 nodes and 200 shards, a team of Java workers "lacks notice of a loss", and neither of its two workers is a member. Not traced further: it may be the product or the checker. |
 
 ## Seed 1211
 
