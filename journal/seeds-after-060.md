@@ -9,6 +9,13 @@ None is fixed, and none has a scenario test yet.
 | 61001095, 61001105 | A write has two positions. | The product. An idempotent Kafka producer's record is saved twice in a hashed table. A trace of the producer shows that it sent the batch once, so the repeat arises inside the cluster. |
 | 61000372 | A minute was not enough for Turnover to catch up. | After a restore of 12 nodes and 200 shards, a team of Java workers "lacks notice of a loss", and neither of its two workers is a member. Not traced further: it may be the product or the checker. |
 
+## The record that is saved twice
+
+In both seeds the first copy has the stamp of an `Append` by which `ColdStart.save` stores the second of one intake's parts for a
+new leader. The other copy comes later, presumably when the intake forwards that part and the shard fails to take it for a repeat.
+Neither story has a recovery or a restore. 0.6.0 fetched parts only after a cold start, and since e146879c every new leader does.
+So this is very likely a regression of [that fix](bugs/failed-kafka-write-landed-late.md).
+
 ## Seed 1211
 
 It fails in `RivalHistories` on 8306f7df and passes on f291f946. That shows no fix, since its story no longer has a second recovery.
