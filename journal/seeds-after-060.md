@@ -16,6 +16,10 @@ new leader. The other copy comes later, presumably when the intake forwards that
 Neither story has a recovery or a restore. 0.6.0 fetched parts only after a cold start, and since e146879c every new leader does.
 So this is very likely a regression of [that fix](bugs/failed-kafka-write-landed-late.md).
 
+By the code, a handover that is called off leaves an old number in `Proposer.pending`, and the leader fetches parts again in the same
+term. `ProducerStates.follows` compares a forwarded part only with that old number, and not with what the `Append` has saved.
+Both seeds pass if it also requires a number above the session's last saved one.
+
 ## Seed 1211
 
 It fails in `RivalHistories` on 8306f7df and passes on f291f946. That shows no fix, since its story no longer has a second recovery.
