@@ -14,3 +14,10 @@ Starting the new streams at the hand-off would be kinder, but another worker may
 **Test.** `OwnCursorsTest`.
 
 **What is left.** If all old streams had passed the resize and a new one had saved no cursor yet, that one begins at the group's start, as any stream without a cursor does.
+
+## The first fix took revived streams for new ones
+
+An independent test of clients resized a stopped copy's feed from 4 streams to 2 and back. The copy was refused, and the advice to delete the upper streams' cursors repeated 101 of 200 changes.
+
+Now only growth past the number of streams at the saved cursor counts, and the advice deletes only cursors that were first saved after the group's start. The test is `OwnCursorsTest.orHasOnlyGrownBack`.
+A copy that was stopped between the two resizes is still refused, since it may never have had the upper streams.

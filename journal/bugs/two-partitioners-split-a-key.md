@@ -22,3 +22,12 @@ and a client that shows another is refused, until the first's records have passe
 
 **What is left.** A client's keys pass until they are enough: up to 11 with 4 partitions, on each node. With `acks=0` the batch is saved, and the node logs a warning. A key that a program spreads on purpose has no order in a group,
 and a mirror may save its two partitions in either order. The guard of hashed tables still [misses restarts](spread-key-unnoticed.md).
+
+## The first fix locked out a standing producer
+
+An independent test of clients had a murmur2 producer write 8 keys, too few to show a hash. A default librdkafka wrote 20 others once, and got the table. With 12 keys the first then failed nearly all its records.
+
+Now a client that sent 32 batches before it showed a hash says when it began. If that was before the table's hash was shown, the register keeps both, each until its own records have passed retention.
+Handing the table over would only lock out the other producer. `PartitionersTest` has both orders.
+
+**What is left.** While both hashes hold, any producer may use either, and a key can be split. A node remembers a client's beginning only in memory: if it restarts before the client has shown its hash, the client is still refused.

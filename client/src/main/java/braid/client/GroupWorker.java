@@ -224,17 +224,16 @@ public final class GroupWorker implements Source {
                 || !own.position().isBefore(groupStart)) {
             return;
         }
+        int whenSaved = feed().layoutAt(own.position().stamp()).streams();
         for (HandOff handOff : feed().handOffsAfter(own.stream(), own.position())) {
-            if (handOff.stamp() < groupStart.stamp()
-                    && handOff.streams() > feed().layoutAt(handOff.stamp()).streams()) {
+            int firstNew = Math.max(whenSaved, feed().layoutAt(handOff.stamp()).streams());
+            if (handOff.stamp() < groupStart.stamp() && handOff.streams() > firstNew) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
                         ("The saved cursor of stream %d is from before a resize, and group '%s' starts after that, so the new streams"
-                                        + " would skip changes. Drop the group, delete any cursors of streams %d and above, and start at earliest.")
-                                .formatted(
-                                        own.stream(),
-                                        options.group,
-                                        feed().layoutAt(handOff.stamp()).streams()));
+                                        + " would skip changes. Drop the group, and start at earliest. If a stream from %d up got its first"
+                                        + " cursor after this group's start, delete that cursor beforehand.")
+                                .formatted(own.stream(), options.group, firstNew));
             }
         }
     }

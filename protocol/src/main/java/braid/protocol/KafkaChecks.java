@@ -89,9 +89,14 @@ public final class KafkaChecks implements Vocabulary.Protocol {
         FNV1A
     }
 
-    /** Says how a producer places the keys of a pinned table, and asks how they are placed. */
+    /**
+     * Says how a producer places the keys of a pinned table, and asks how they are placed.
+     *
+     * @param standingMillis how long ago it began, if it wrote steadily with too few keys to show its hash. Otherwise 0
+     */
     @Tag(671)
-    public record ProposePartitioner(int table, Partitioner partitioner) implements Request<PartitionerInUse> {}
+    public record ProposePartitioner(int table, Partitioner partitioner, long standingMillis)
+            implements Request<PartitionerInUse> {}
 
     @Tag(672)
     public record PartitionerInUse(Partitioner partitioner) implements Message {}

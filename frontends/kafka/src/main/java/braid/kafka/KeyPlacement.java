@@ -35,6 +35,9 @@ final class KeyPlacement {
     /** Keys that are placed by another rule fit a hash by a chance of one in this many. */
     private static final double ODDS = 1 << 24;
 
+    /** A client that sends so many batches before it shows a hash has few keys, and did not just begin. */
+    private static final int STANDING_BATCHES = 32;
+
     private static final int REMEMBERED = 1 << 13;
     private static final long ASK_AGAIN_MICROS = 10_000_000;
 
@@ -43,10 +46,17 @@ final class KeyPlacement {
 
     private record Source(long sender, long table) {}
 
+    private record Proposal(long table, Partitioner hash) {}
+
     /** The hashes that all of a client's last keys fit, over all its connections. */
-    private record Evidence(Set<Partitioner> fitting, IntHashSet keys) {
-        Evidence() {
-            this(EnumSet.allOf(Partitioner.class), new IntHashSet());
+    private static final class Evidence {
+        final Set<Partitioner> fitting = EnumSet.allOf(Partitioner.class);
+        final IntHashSet keys = new IntHashSet();
+        long batches;
+        long sinceMicros;
+
+        long standingMillis(long nowMicros) {
+            return batches < STANDING_BATCHES ? 0 : (nowMicros - sinceMicros) / 1000;
         }
 
         boolean suffices(int partitions) {
@@ -64,7 +74,7 @@ final class KeyPlacement {
     private final ChangeFormat change = new ChangeFormat();
     private final Map<Source, Set<Partitioner>> byConnection = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Source, Evidence> byClient = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Long, OfTable> byTable = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Proposal, OfTable> byTable = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Returns null if a batch may be saved now, or what it must wait for before it asks again. Throws if it may not be. */
     @Nullable
@@ -82,9 +92,13 @@ final class KeyPlacement {
         Evidence evidence = remembered(byClient, new Source(call.client(), table.identity()), Evidence::new);
         if (Collections.disjoint(evidence.fitting, fitting)) {
             evidence.keys.clear();
+            evidence.batches = 0;
             evidence.fitting.addAll(fitting);
         }
         evidence.fitting.retainAll(fitting);
+        if (!evidence.suffices(partitions) && evidence.batches++ == 0) {
+            evidence.sinceMicros = call.broker().loop.nowMicros();
+        }
         for (int i = 0; i < keys.size() && !evidence.suffices(partitions); i++) {
             evidence.keys.add(Bytes.of(keys.get(i)).checksum());
         }
@@ -92,7 +106,7 @@ final class KeyPlacement {
             return null;
         }
         Partitioner shown = evidence.fitting.iterator().next();
-        OfTable known = propose(call, table, shown);
+        OfTable known = propose(call, table, shown, evidence);
         if (known.isAwaited) {
             return known.asked;
         }
@@ -109,15 +123,15 @@ final class KeyPlacement {
     }
 
     /** Batches wait for the answer only if none is fresh, and the last did not agree. */
-    private OfTable propose(Call<?> call, Feed table, Partitioner shown) {
-        OfTable known = remembered(byTable, table.identity(), OfTable::new);
+    private OfTable propose(Call<?> call, Feed table, Partitioner shown, Evidence evidence) {
+        OfTable known = remembered(byTable, new Proposal(table.identity(), shown), OfTable::new);
         long now = call.broker().loop.nowMicros();
         if (now >= known.askAgainAt) {
             known.isAwaited = now - ASK_AGAIN_MICROS >= known.askAgainAt && !known.inUse.equals(Optional.of(shown));
             known.askAgainAt = now + ASK_AGAIN_MICROS;
             var answer = call.caller()
                     .client
-                    .call(new ProposePartitioner(table.id(), shown))
+                    .call(new ProposePartitioner(table.id(), shown, evidence.standingMillis(now)))
                     .thenApply(found -> Optional.of(found.partitioner()));
             known.asked = Futures.within(call.broker().loop, PATIENCE_MICROS, answer, known.inUse)
                     .thenAccept(inUse -> {

@@ -32,10 +32,19 @@ class OwnCursorsTest extends Story {
         assertThat(copy("second", Start.latest())).isEqualTo(100);
     }
 
-    private void stopAndResizeTo(int streams) {
+    @Test
+    void orHasOnlyGrownBack() {
+        stopAndResizeTo(1, 2);
+
+        assertThat(copy("second", Start.latest())).isEqualTo(100);
+    }
+
+    private void stopAndResizeTo(int... sizes) {
         start(3, 2, 20, 2);
         copy("first", Start.latest());
-        world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(streams)));
+        for (int streams : sizes) {
+            world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(streams)));
+        }
         save(100, i -> "key" + i);
     }
 

@@ -61,8 +61,40 @@ final class PartitionersTest extends Story {
         assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
     }
 
+    @Test
+    void aStandingProducerOfFewKeysIsNotLockedOutByALaterOne() {
+        pass(150);
+        HandProducer standing = writeFewKeysOften();
+        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
+
+        assertThat(write(standing, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
+        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::crc32))
+                .as("after it has moved to another node")
+                .containsOnly(Errors.NONE);
+    }
+
+    @Test
+    void butIsRefusedIfItCameSecond() {
+        pass(1);
+
+        assertThat(write(writeFewKeysOften(), KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
+    }
+
+    private HandProducer writeFewKeysOften() {
+        HandProducer producer = new HandProducer(cluster, Library.LIBRDKAFKA.software, 1);
+        for (int round = 0; round < 40; round++) {
+            assertThat(write(producer, KEYS.subList(0, 8), PartitionersTest::crc32))
+                    .containsOnly(Errors.NONE);
+        }
+        pass(1);
+        return producer;
+    }
+
     private List<Errors> write(Library library, int node, List<String> keys, ToLongFunction<byte[]> hash) {
-        HandProducer producer = new HandProducer(cluster, library.software, node);
+        return write(new HandProducer(cluster, library.software, node), keys, hash);
+    }
+
+    private List<Errors> write(HandProducer producer, List<String> keys, ToLongFunction<byte[]> hash) {
         return IntStream.range(0, PARTITIONS)
                 .boxed()
                 .<Errors>mapMulti((partition, answers) -> {
