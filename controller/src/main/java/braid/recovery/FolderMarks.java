@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * folder of that node can have, be it older or newer.
  */
 record FolderMarks(NodeContext context, CatalogCopy catalog) {
+    /** A call to a node whose disk hangs would outlast the operator's own. */
+    private static final long LONGEST_MICROS = 5_000_000;
+
     void serve(Replicas replicas) {
         context.dispatcher()
                 .serve(
@@ -26,7 +29,8 @@ record FolderMarks(NodeContext context, CatalogCopy catalog) {
     /** Returns the folders of the nodes that answer within some time. */
     CompletableFuture<List<Folder>> collect(long patienceMicros) {
         return Futures.all(catalog.members().stream()
-                        .map(member -> ask(member.node(), patienceMicros))
+                        .map(member -> Futures.within(
+                                context.loop(), LONGEST_MICROS, ask(member.node(), patienceMicros), List.<Folder>of()))
                         .toList())
                 .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
     }

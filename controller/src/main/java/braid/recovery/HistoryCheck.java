@@ -68,7 +68,11 @@ public final class HistoryCheck {
             throw new BraidException(ErrorCode.UNAVAILABLE, "Node " + self + " has not joined its cluster yet.");
         }
         if (!expected.equals(own) || other.historyId() != catalog.historyId()) {
-            throw parted("the server that gave its address", expected);
+            BraidException parted = parted("the server that gave its address", expected);
+            // That server may yet return with this history, so its client must not give up.
+            throw other.cluster() == catalog.cluster()
+                    ? new BraidException(ErrorCode.UNAVAILABLE, parted.getMessage())
+                    : parted;
         }
     }
 

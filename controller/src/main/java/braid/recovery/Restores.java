@@ -234,7 +234,10 @@ public final class Restores {
         if (catalog.hasNamedRestore()) {
             draft.put(Schema.BRANCH, "", branch.named(catalog.historyName(), id, running, false));
         } else if (wentBack) {
-            requireMostOfEachShard(running);
+            Set<Integer> marked = running.stream().map(Folder::node).collect(Collectors.toSet());
+            requireMostOfEachShard(marked);
+            requireAllThatRun(marked);
+            requireAFounder(marked);
             String name = "restore-%016x".formatted(context.loop().random().nextLong());
             draft.put(Schema.BRANCH, "", branch.named(name, id, running, true));
         }
@@ -252,8 +255,7 @@ public final class Restores {
     }
 
     /** The other nodes are shut out, since they may return on folders that did not go back with the rest. */
-    private void requireMostOfEachShard(List<Folder> running) {
-        Set<Integer> nodes = running.stream().map(Folder::node).collect(Collectors.toSet());
+    private void requireMostOfEachShard(Set<Integer> nodes) {
         for (Schema.Holding holding : catalog.holdings()) {
             List<Integer> silent = holding.replicas().stream()
                     .filter(node -> !nodes.contains(node))
@@ -265,6 +267,44 @@ public final class Restores {
                                 .formatted(silent));
             }
         }
+    }
+
+    private void requireAllThatRun(Set<Integer> marked) {
+        List<Integer> answering = context.peers().answering();
+        List<Integer> stuck = catalog.members().stream()
+                .map(Schema.Member::node)
+                .filter(node -> !marked.contains(node) && (node == context.self() || answering.contains(node)))
+                .toList();
+        if (!stuck.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nodes %s run, but their disks hang or are full. Mend those, or stop the nodes, which then need empty folders."
+                            .formatted(stuck));
+        }
+    }
+
+    /** If all founders were shut out, their return would stop the nodes of the new history. */
+    private void requireAFounder(Set<Integer> marked) {
+        List<Integer> founders = IntStream.range(0, catalog.seeds().size())
+                .mapToObj(this::founderAt)
+                .toList();
+        if (Collections.disjoint(founders, marked)
+                && catalog.holdings().stream()
+                        .anyMatch(holding -> !Collections.disjoint(founders, holding.replicas()))) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "The record of a restore needs a founder, and nodes %s do not answer. Start one, or list running nodes in 'cluster.founders'."
+                            .formatted(founders));
+        }
+    }
+
+    /** An address that no node gives as its own is another name for the node whose id is its place in the list. */
+    private int founderAt(int place) {
+        return catalog.members().stream()
+                .map(Schema.Member::node)
+                .filter(node -> catalog.seeds().get(place).equals(catalog.addressOf(node)))
+                .findFirst()
+                .orElse(place);
     }
 
     private boolean isRecorded(long ticket) {
