@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import java.util.function.ToLongFunction;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -25,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -35,6 +33,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -400,7 +400,8 @@ class DebeziumTest extends Peers {
 
     @Test
     void copyLosesNothingIfItIsStoppedOrKilledWhileBehind() throws Exception {
-        postgres.execute("create table orders (id int primary key); insert into orders select generate_series(1, 40000)");
+        postgres.execute(
+                "create table orders (id int primary key); insert into orders select generate_series(1, 40000)");
         startConnect(NEVER);
         awaitSnapshots(1);
 
@@ -408,7 +409,8 @@ class DebeziumTest extends Peers {
             int wanted = Math.min(40_000, rowsInCopy().size() + 1_500);
             Program replica = startReplica();
             await("more rows", () -> rowsInCopy().size() >= wanted);
-            start(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + replica.process().pid()));
+            start(new ProcessBuilder(
+                    "sh", "-c", "kill -" + signal + " " + replica.process().pid()));
             await("the copy's end", () -> !replica.process().isAlive());
         }
 
@@ -426,7 +428,12 @@ class DebeziumTest extends Peers {
         startConnect(NEVER);
         awaitEqualRows(replica);
         replica.kill();
-        await("the end of its session", () -> braid.await(braid.groups().show("shop.db")).group().workers().isEmpty());
+        await(
+                "the end of its session",
+                () -> braid.await(braid.groups().show("shop.db"))
+                        .group()
+                        .workers()
+                        .isEmpty());
 
         moveGroup("shop.db", ORDERS, consumer -> 1L);
         postgres.execute("insert into orders values (3)");
@@ -435,9 +442,13 @@ class DebeziumTest extends Peers {
     }
 
     @ParameterizedTest
-    @CsvSource({"'id int, v text unique', null, has two rows", "'id int primary key, bits varbit', B'01', has the column bits"})
+    @CsvSource({
+        "'id int, v text unique', null, has two rows",
+        "'id int primary key, bits varbit', B'01', has the column bits"
+    })
     void copyRefusesRowsOrValuesThatItCannotTellApart(String columns, String value, String error) throws Exception {
-        postgres.execute("create table orders (%s); insert into orders select n, %s from generate_series(1, 2) n".formatted(columns, value));
+        postgres.execute("create table orders (%s); insert into orders select n, %s from generate_series(1, 2) n"
+                .formatted(columns, value));
         startConnect(NEVER);
         awaitTable("shop.notifications");
 
@@ -768,14 +779,21 @@ class DebeziumTest extends Peers {
 
     private void moveGroup(String group, String topic, String edge) {
         var partition = new TopicPartition(topic, 0);
-        moveGroup(group, topic, consumer -> (edge.equals("latest") ? consumer.endOffsets(List.of(partition)) : consumer.beginningOffsets(List.of(partition))).get(partition));
+        moveGroup(
+                group,
+                topic,
+                consumer -> (edge.equals("latest")
+                                ? consumer.endOffsets(List.of(partition))
+                                : consumer.beginningOffsets(List.of(partition)))
+                        .get(partition));
     }
 
     private void moveGroup(String group, String topic, ToLongFunction<KafkaConsumer<String, String>> offset) {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", kafkaServers(), "group.id", group, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset.applyAsLong(consumer))));
+            consumer.commitSync(
+                    Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset.applyAsLong(consumer))));
         }
     }
 
@@ -805,7 +823,8 @@ class DebeziumTest extends Peers {
 
     private Program startReplicaIn(String file, String... topics) throws IOException {
         // A build that runs in the background ignores Ctrl-C, and its children would too.
-        var command = new ProcessBuilder("env", "--default-signal=INT", PYTHON, example("replica.py").toString(), kafkaServers(), file);
+        var command = new ProcessBuilder(
+                "env", "--default-signal=INT", PYTHON, example("replica.py").toString(), kafkaServers(), file);
         command.command().addAll(List.of(topics));
         return start(command);
     }
@@ -898,7 +917,9 @@ class DebeziumTest extends Peers {
                 import sqlite3
                 for row, in sqlite3.connect("shop.db").execute("select row from rows order by json_extract(row, '$.id')"):
                     print(row)""";
-        Process reader = new ProcessBuilder(PYTHON, "-c", print).directory(folder.toFile()).start();
+        Process reader = new ProcessBuilder(PYTHON, "-c", print)
+                .directory(folder.toFile())
+                .start();
         return new String(reader.getInputStream().readAllBytes(), UTF_8).lines().toList();
     }
 

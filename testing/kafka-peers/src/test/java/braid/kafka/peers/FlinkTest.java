@@ -2,7 +2,6 @@ package braid.kafka.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.apache.flink.connector.kafka.source.enumerator.initializer.OffsetsIni
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FlinkTest extends Peers {
@@ -85,14 +85,20 @@ class FlinkTest extends Peers {
         braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
         write(0, 1);
         JobClient first = start(new Configuration());
-        await("a checkpoint", () -> braid.groups().show("flink").handle((group, none) -> group != null).get());
+        await(
+                "a checkpoint",
+                () -> braid.groups()
+                        .show("flink")
+                        .handle((group, none) -> group != null)
+                        .get());
         first.cancel().get();
         first.getJobExecutionResult().exceptionally(cancelled -> null).get();
         write(1, 2); // Its key is in another stream.
         expireEverything();
         write(51, 52);
 
-        JobClient second = start(Configuration.fromMap(Map.of("execution.state-recovery.path", lastCheckpoint(), "restart-strategy.type", "none")));
+        JobClient second = start(Configuration.fromMap(
+                Map.of("execution.state-recovery.path", lastCheckpoint(), "restart-strategy.type", "none")));
         var ended = second.getJobExecutionResult().exceptionally(failed -> null);
         await("the later change, or an error", () -> SEEN.contains(51) || ended.isDone());
         var unused = second.cancel();

@@ -72,7 +72,8 @@ final class Postgres implements AutoCloseable {
     }
 
     private Connection connect() throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/?user=postgres&socketTimeout=" + Peers.PATIENCE.toSeconds());
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/?user=postgres&socketTimeout=" + Peers.PATIENCE.toSeconds());
     }
 
     private void run(String program, String... arguments) throws IOException {
