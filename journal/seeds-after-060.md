@@ -2,7 +2,7 @@
 
 On f291f946, 1,497 of the 1,500 seeds from 61000000 passed and 3 failed. On 0.6.0, 9 of 20,000 had failed, but the simulation
 has gained clients and checks since, so the rates do not compare. Replay with `./braid simulate --runs 1 --seed N` on that commit.
-None is fixed, and none has a scenario test yet.
+The first two are [fixed](bugs/fetched-part-saved-twice.md). None has a scenario test yet.
 
 | Seed | What the checker says | What is known |
 | --- | --- | --- |

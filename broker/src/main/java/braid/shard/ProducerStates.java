@@ -183,10 +183,11 @@ final class ProducerStates {
 
     /**
      * Returns whether a batch follows one of its session that is in the log but not yet applied, and may be saved too.
+     * After a handover that was called off, that one may be applied after all, and later parts of an intake with it.
      */
     boolean follows(Batch batch, long pending) {
         ProducerSession session = byId.get(batch.session());
-        return batch.number() > pending
+        return batch.number() > Math.max(pending, lastNumberOf(batch.session()))
                 && refusalUnlessNext(batch, pending) == null
                 && (session == null || !hasTooManyInFlight(batch, session.receipts));
     }

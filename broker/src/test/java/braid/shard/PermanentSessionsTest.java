@@ -27,6 +27,20 @@ class PermanentSessionsTest {
                 .isEqualTo(10);
     }
 
+    @Test
+    void aPartThatWasSavedAfterTheLastProposedOneDoesNotFollowItAgain() {
+        ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
+        save(sessions, part(1), 10, CHECKSUM, 1);
+        save(sessions, part(5), 11, CHECKSUM, 1);
+
+        assertThat(sessions.follows(part(5), 1)).isFalse();
+        assertThat(sessions.follows(part(6), 1)).isTrue();
+    }
+
+    private static Batch part(long number) {
+        return new Batch(0, Batch.permanentSession(3), Long.MAX_VALUE, number, 0, Bytes.utf8("a"), true);
+    }
+
     private static Batch batch(long session) {
         return new Batch(0, session, Long.MAX_VALUE, 1, 0, Bytes.utf8("a"), true);
     }
