@@ -67,8 +67,10 @@ final class ResponsePump {
             return false;
         }
 
-        /** Hears that the answer has no room for more. */
-        default void onFull() {}
+        /** Returns what orders the batches of several streams, or null if the group reads only one. */
+        default @Nullable OldestFirst orderOf(Reader reader, Collection<ReadPosition> places) {
+            return null;
+        }
 
         /** Ends the answer, which has come to a place in each of its streams. */
         default void end(Answer answer, Collection<ReadPosition> places, boolean finished) throws IOException {
@@ -83,6 +85,7 @@ final class ResponsePump {
     private final Answer answer;
     private final Reader reader;
     private final @Nullable Group group;
+    private final @Nullable OldestFirst order;
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, ReadPosition> places = new TreeMap<>();
     private final Map<Integer, Cursor> starts = new HashMap<>();
@@ -121,7 +124,13 @@ final class ResponsePump {
         this.opening = open.opening();
         answer.dateBy(reader::dates);
         this.group = group;
+<<<<<<< HEAD
         this.held = exchange.newShare(this::onEvicted);
+=======
+        this.order = group == null ? null : group.orderOf(reader, places.values());
+        this.held =
+                site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
+>>>>>>> f8108bf1 (Give every stream of an HTTP worker or a Kafka fetch its turn, and let the manual's programs retry)
         for (ReadPosition place : open.places()) {
             places.put(place.cursor().stream(), place);
             starts.put(place.cursor().stream(), place.cursor());
@@ -208,6 +217,10 @@ final class ResponsePump {
             end(true);
             return;
         }
+        if (batch == null && order != null && (order.isDue() || (answer.changes() > 0 && order.isExhausted()))) {
+            end(false);
+            return;
+        }
         if (moved) {
             answer.progress(place());
             held.onProgress();
@@ -229,7 +242,7 @@ final class ResponsePump {
 
     private boolean hasBatch() {
         if (batch == null && !hasEnded()) {
-            batch = reader.poll();
+            batch = order == null ? reader.poll() : order.poll();
             taken = batch == null ? taken : batch.after();
         }
         return batch != null;
@@ -273,9 +286,6 @@ final class ResponsePump {
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
-            if (group != null) {
-                group.onFull();
-            }
             end(batch == null && reader.isFinished() && !isAtHandOff());
         } else if (pageEnd != null && !query.untilNow() && answer.changes() > 0) {
             pageEnd.onBatch(reader.dates()
@@ -296,6 +306,7 @@ final class ResponsePump {
             if (pageEnd == null || places.size() == 1) {
                 end(false);
             } else {
+                setAtHandOff(arrival.stream(), true);
                 pageEnd.onArrival();
             }
             return;
@@ -304,6 +315,7 @@ final class ResponsePump {
             if (hasEnded()) {
                 return;
             }
+            setAtHandOff(arrival.stream(), !givers.isEmpty());
             if (givers.isEmpty()) {
                 places.put(arrival.stream(), ReadPosition.at(arrival));
                 reader.pass(arrival.stream());
@@ -318,9 +330,10 @@ final class ResponsePump {
         });
     }
 
-    /** Returns whether a reader has come to a hand-off, rather than started at it. */
-    static boolean isArrival(Reader reader, Cursor handOff) {
-        return reader.start().stream().anyMatch(at -> at.stream() == handOff.stream() && at.compareTo(handOff) < 0);
+    private void setAtHandOff(int stream, boolean waits) {
+        if (order != null) {
+            order.setAtHandOff(stream, waits);
+        }
     }
 
     private void onRefusal(BraidException refusal) throws IOException {
@@ -357,9 +370,6 @@ final class ResponsePump {
     }
 
     private void onEvicted() throws IOException {
-        if (group != null) {
-            group.onFull();
-        }
         onRefusal(new BraidException(
                 ErrorCode.OVERLOADED,
                 "This node is short of memory for its readers, and this one had waited longest. Resume from your last cursor.",
@@ -367,7 +377,10 @@ final class ResponsePump {
     }
 
     private void onPatienceSpent() throws IOException {
-        if (query.isPage() || isAtHandOff()) {
+        if (order != null && answer.changes() == 0 && batch == null && exchange.isWritable()) {
+            order.onDue();
+            exchange.resume();
+        } else if (query.isPage() || isAtHandOff()) {
             end(false);
         }
     }

@@ -5,6 +5,7 @@ import braid.kafka.Claims.Claim;
 import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -97,6 +98,7 @@ final class Fetch {
                 answers.partitions().add(fetch.add(new TopicPartition(topic.topic(), asked.partition()), asked));
             }
         }
+        fetch.items.sort(Comparator.comparingLong(item -> call.connection().fetchTurns.lastTurnOf(item.name)));
         fetch.attempt();
         if (!fetch.done.isDone() && !fetch.held) {
             fetch.park();
@@ -231,7 +233,7 @@ final class Fetch {
         }
     }
 
-    /** Fills in the reply, in the order of the request, and returns whether it should go now. */
+    /** Fills in the reply, in the order of {@link FetchTurns}, and returns whether it should go now. */
     private boolean gather(boolean encodes) {
         int maxBytes = Math.min(
                 call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
@@ -275,6 +277,9 @@ final class Fetch {
         }
         release(items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0));
         for (Item item : items) {
+            if (item.chunks.sizeInBytes() > 0) {
+                call.connection().fetchTurns.onServed(item.name);
+            }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());

@@ -71,6 +71,19 @@ final class KafkaFetchesTest extends Story {
         assertThat(ends).isGreaterThanOrEqualTo(2 * (PARTITIONS - 1));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void everyPartitionGetsItsTurnThoughOnlyOneBatchFitsAndTheFirstAlwaysHasRecords(int restSeconds) {
+        begin();
+        write(200);
+        for (int round = 0; round < 2 * PARTITIONS; round++) {
+            save(keyOfStream(0));
+            pass(restSeconds);
+            fetch(100);
+        }
+        assertThat(offsets).doesNotContain(0);
+    }
+
     private void begin() {
         start(3, 12, 2_000, PARTITIONS);
         consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
@@ -82,11 +95,15 @@ final class KafkaFetchesTest extends Story {
     }
 
     private List<PartitionData> fetch() {
+        return fetch(1 << 20);
+    }
+
+    private List<PartitionData> fetch(int partitionMaxBytes) {
         List<FetchPartition> asked = IntStream.range(0, PARTITIONS)
                 .mapToObj(partition -> new FetchPartition()
                         .setPartition(partition)
                         .setFetchOffset(offsets[partition])
-                        .setPartitionMaxBytes(1 << 20))
+                        .setPartitionMaxBytes(partitionMaxBytes))
                 .toList();
         var request = new FetchRequestData()
                 .setMaxWaitMs(500)
