@@ -108,3 +108,13 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [bugs/](bugs/README.md) | One file for each bug |
 | [runs/](runs) | Reports of runs on many machines |
+| [closed-ends](closed-ends.md) | When one shard's age holds for another's changes |
+| [drawn-histories](drawn-histories.md) | A history's id is drawn, and its folders are known |
+| [flaky-tests](flaky-tests.md) | Tests that failed now and then |
+| [kafka-recut-batches](kafka-recut-batches.md) | Telling a Kafka producer's retry from a new send |
+| [only-voters](only-voters.md) | When an only voter believes its log |
+| [readiness-by-range](readiness-by-range.md) | Readiness by range |
+| [seeds-after-060](seeds-after-060.md) | Fresh seeds after the fixes to 0.6.0 |
+| [stopping-every-kind-of-group](stopping-every-kind-of-group.md) | One rule stops every kind of group |
+| [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |
+| [fixes-after-060](fixes-after-060.md) | The bug fixes after 0.6.0 |

@@ -31,6 +31,6 @@ Those seeds tell other stories on any other code. The first three involve moves 
 | RW3, a restore's name twice | Fixed: histories have drawn ids. |
 | RW4, a request ends a node | That class is not here. The kind is fixed by the request boundary. |
 | RW5, RW6, RW7 | See [flaky-tests](flaky-tests.md). |
-| Two stray consents; the start given to Go clients | Ported. |
+| Two stray consents; the start given to Go clients; `lost-arrival-released-a-hand-off`; two races of restores and stops | Ported. |
 | `busy-followers-never-applied` | Concerns its own `ApplyDelay`. |
-| `kafka-group-stands-still-after-suspension`, `lost-arrival-released-a-hand-off`, the memory budget, its stricter checks | Not ported yet. |
+| `kafka-group-stands-still-after-suspension`, the memory budget, its stricter checks | Not ported yet. |

@@ -7,15 +7,19 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [abandoned-join](abandoned-join.md) | An interrupted join left a member that stalled its group for good |
 | [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
+| [accept-loss-gave-up-everything](accept-loss-gave-up-everything.md) | `accept-loss` promised to give up what follows the damage, and gave up everything |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [added-node-returns-with-lost-replicas](added-node-returns-with-lost-replicas.md) | A node added after the backup returned with its lost replicas |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
 | [added-topic-skipped-kept-records](added-topic-skipped-kept-records.md) | A Kafka consumer that added a topic skipped its kept records if one had expired |
 | [aiokafka-hangs-in-stop](aiokafka-hangs-in-stop.md) | An aiokafka group stood still after faults, with no error |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
+| [announcement-admitted-a-newer-folder](announcement-admitted-a-newer-folder.md) | An announced restore admitted a newer folder |
+| [announcement-renumbered-sound-shards](announcement-renumbered-sound-shards.md) | An announcement voided the offsets of sound shards, and its preview hid that |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
 | [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |
+| [backup-over-a-newer-folder](backup-over-a-newer-folder.md) | A backup that was copied over its folder restored nothing |
 | [backup-without-an-anchor](backup-without-an-anchor.md) | A backup from after an upgrade on full disks was restored unnoticed |
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
@@ -23,6 +27,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
+| [checkpoint-outgrew-a-frame](checkpoint-outgrew-a-frame.md) | A large checkpoint ended all nodes of its shard, again at every start |
 | [checks-swallowed-by-callbacks](checks-swallowed-by-callbacks.md) | The simulation did not fail on wrong answers that a library's reader got |
 | [client-id-broke-log-lines](client-id-broke-log-lines.md) | A Kafka client could write lines of its own into a node's log |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
@@ -33,10 +38,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [commit-hid-why-a-worker-ended](commit-hid-why-a-worker-ended.md) | A commit said FENCED when the worker had ended for another reason |
 | [commit-to-a-lost-group](commit-to-a-lost-group.md) | A commit to a group that a restore had lost got NOT_FOUND |
+| [complete-through-named-an-open-millisecond](complete-through-named-an-open-millisecond.md) | Changes came at a time that `complete_through` had covered |
 | [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
+| [connections-took-all-files](connections-took-all-files.md) | Idle connections used up the open files |
 | [coordinator-for-a-suspended-token](coordinator-for-a-suspended-token.md) | A librdkafka group that started while tokens were suspended stood still afterwards |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
+| [copy-committed-ahead-of-its-file](copy-committed-ahead-of-its-file.md) | The Debezium copy lost events at a Ctrl-C, and revived rows in a replay |
+| [copy-differed-silently](copy-differed-silently.md) | Three more ways in which the Debezium copy silently differed |
 | [copy-lost-large-columns-under-a-new-key](copy-lost-large-columns-under-a-new-key.md) | The Debezium copy lost a large column when its row got a new key |
 | [copy-lost-values-of-some-types](copy-lost-values-of-some-types.md) | The Debezium copy lacked columns of some types, and had nulls for some values |
 | [copy-mixed-tables-of-one-topic](copy-mixed-tables-of-one-topic.md) | The Debezium copy mixed the rows of two tables |
@@ -48,6 +57,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |
 | [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
+| [cut-log-led-alone](cut-log-led-alone.md) | One flipped bit made the first node of a grown cluster lead alone |
 | [cut-off-coordinator-expelled-members](cut-off-coordinator-expelled-members.md) | A coordinator that had been cut off expelled a Kafka group's live members |
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
 | [cut-read-behind-a-tunnel](cut-read-behind-a-tunnel.md) | A cut HTTP/1.0 read looked complete behind a tunnel |
@@ -72,12 +82,16 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
 | [ended-mergers-kept-their-credit](ended-mergers-kept-their-credit.md) | After some short reads, a node's later readers were slow until it restarted |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
+| [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
 | [faults-of-the-clock-lag](faults-of-the-clock-lag.md) | A returning node's clock lag was lost, kept too long, missed, or counted needlessly |
 | [fenced-worker-passed-a-loss](fenced-worker-passed-a-loss.md) | A fenced HTTP worker was not told that its page was lost |
+| [fenced-workers-commit-succeeded](fenced-workers-commit-succeeded.md) | A fenced worker's commit succeeded, and saved nothing |
+| [fetched-part-saved-twice](fetched-part-saved-twice.md) | A part that a leader had fetched from an intake was saved twice |
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
+| [final-error-was-answered-as-an-offset](final-error-was-answered-as-an-offset.md) | A final error in OffsetFetch was answered as offset 0, or as no offset |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
 | [flood-evicted-plain-producers](flood-evicted-plain-producers.md) | A flood of plain Kafka producers was evicted, and saved twice |
@@ -97,6 +111,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [full-disk-filled-the-heap](full-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed full |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
+| [given-start-lost-in-a-failover](given-start-lost-in-a-failover.md) | A failover forgot the start that a Go client was given |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
@@ -105,6 +120,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
+| [growth-taken-for-a-recovery](growth-taken-for-a-recovery.md) | A restart while one node grew to two recorded a forced recovery |
 | [hand-off-hid-an-expiry](hand-off-hid-an-expiry.md) | A hand-off hid a stream's expiry from an HTTP worker |
 | [hasty-trim-expired-a-cursor](hasty-trim-expired-a-cursor.md) | A trim without its note expires a cursor that has missed nothing |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
@@ -113,26 +129,33 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
+| [http-worker-dropped-a-lost-page](http-worker-dropped-a-lost-page.md) | A group went on though its HTTP worker had been given a lost page |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
 | [hung-disk-filled-the-heap](hung-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed hung |
 | [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
+| [idle-kafka-partitions-were-polled](idle-kafka-partitions-were-polled.md) | An idle Kafka consumer polled each of its partitions |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [journal-took-stray-files](journal-took-stray-files.md) | The journal destroyed an operator's files |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
+| [kafka-earliest-trusted-stamps-for-age](kafka-earliest-trusted-stamps-for-age.md) | Kafka's `earliest` passed young records that had low stamps |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
 | [kafka-group-stands-still-after-suspension](kafka-group-stands-still-after-suspension.md) | A librdkafka group that subscribed during an outage stands still afterwards |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
+| [kafka-groups-notice-was-used-up](kafka-groups-notice-was-used-up.md) | A Kafka group's notice of a loss was used up, or never given |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
+| [lag-behind-many-moves](lag-behind-many-moves.md) | Counting an old group's lag exhausted the heap |
 | [lag-of-a-prefix-feed-caused-elections](lag-of-a-prefix-feed-caused-elections.md) | `group show` on a feed of many prefixes and streams caused elections |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
 | [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
+| [large-produce-request-was-hung-up-on](large-produce-request-was-hung-up-on.md) | A default sarama producer failed a third of a flood |
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |
@@ -142,6 +165,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [late-group-request](late-group-request.md) | A late copy of a drop, a seek or a commit undid what was done to a group since |
 | [late-http-order](late-http-order.md) | A late HTTP request dropped a feed that had been made anew |
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
+| [latecomers-to-a-restore](latecomers-to-a-restore.md) | Latecomers to a restore |
 | [later-catalog-discarded](later-catalog-discarded.md) | A catalog that went on after its recovery was discarded, and a table with it |
 | [leap-expired-starts-by-time](leap-expired-starts-by-time.md) | After a leap of all clocks, starts by time failed for as long as the leap |
 | [left-out-revocation-discarded](left-out-revocation-discarded.md) | A left-out catalog was discarded with a revocation and a longer retention |
@@ -149,12 +173,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
+| [lost-arrival-released-a-hand-off](lost-arrival-released-a-hand-off.md) | A giver's arrival in a lost history released a hand-off |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
+| [lost-mark-hid-a-lost-end](lost-mark-hid-a-lost-end.md) | On an only copy, losing the mark hid the loss of the journal's end |
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
 | [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
+| [lost-revocation-of-the-first-token](lost-revocation-of-the-first-token.md) | A lost revocation of the first token went unnoticed |
 | [lost-stream-not-found](lost-stream-not-found.md) | A stream that a recovered catalog had lost got NOT_FOUND |
+| [lost-stream-was-not-found](lost-stream-was-not-found.md) | A worker that had processed lost changes ended with `NOT_FOUND` |
 | [lost-table-on-running-nodes](lost-table-on-running-nodes.md) | A lost table's changes lay on nodes that never stopped |
+| [lost-table-trimmed-unasked](lost-table-trimmed-unasked.md) | A recovery of the catalog lost a table, nothing named it, and retention deleted its changes |
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
@@ -166,18 +195,24 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [move-decided-twice](move-decided-twice.md) | A move was decided twice, and a group skipped changes |
+| [move-rested-at-four-voters](move-rested-at-four-voters.md) | A move rested at four voters, and survived neither a zone's loss nor a death and a restart |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
+| [neighbour-replaced-a-refusal](neighbour-replaced-a-refusal.md) | A neighbour's wrong offset replaced the refusal of a seek beyond the end |
 | [new-copy-kept-a-dropped-tables-rows](new-copy-kept-a-dropped-tables-rows.md) | A new Debezium copy kept the rows of a dropped table |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
+| [new-member-skipped-a-new-topic](new-member-skipped-a-new-topic.md) | A Kafka group skipped a new topic's first records, if a new member was given it first |
+| [new-process-was-forgotten](new-process-was-forgotten.md) | A node's new process counted before any peer had saved that it replaces the old one |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
 | [newer-changes-before-the-error](newer-changes-before-the-error.md) | A reader of lost changes got newer ones before `CURSOR_UNSAFE` |
 | [newer-folder-kept-a-lost-catalog](newer-folder-kept-a-lost-catalog.md) | A node that missed a restore kept facts of the lost catalog |
+| [odd-checkpoint-stopped-nodes](odd-checkpoint-stopped-nodes.md) | One odd checkpoint ended or hung each node that read it |
 | [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
+| [offsets-again-after-going-back](offsets-again-after-going-back.md) | Kafka offsets named new records after going back a release |
 | [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
@@ -185,18 +220,25 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
 | [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 made nodes delete writes |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
+| [one-feed-filled-the-catalog](one-feed-filled-the-catalog.md) | One feed took the catalog's reserve |
+| [one-name-for-backups-of-two-histories](one-name-for-backups-of-two-histories.md) | A new name joined backups of two histories |
+| [one-name-for-two-restores](one-name-for-two-restores.md) | Two restores under one name were one history |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [only-copy-moved-for-balance](only-copy-moved-for-balance.md) | After a forced recovery, a shard's only copy was moved where it should have got a second |
+| [only-voter-never-trimmed](only-voter-never-trimmed.md) | A shard with one voter was never trimmed, and with damage it never grew |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
+| [other-setting-ended-a-pause-of-trims](other-setting-ended-a-pause-of-trims.md) | Setting the time before replacement deleted history |
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
 | [overshoot-hid-rightly-dated-changes](overshoot-hid-rightly-dated-changes.md) | After the clocks were corrected too far, a start by time skipped rightly dated changes |
+| [own-cursors-skipped-new-streams](own-cursors-skipped-new-streams.md) | After a resize and a drop of its group, a copy with its own cursors skipped changes |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
 | [pages-wait-in-an-outage-after-resizes](pages-wait-in-an-outage-after-resizes.md) | In an outage, an HTTP worker's full pages wait if its backlog spans resizes |
 | [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
+| [plain-producer-stalled-beside-a-dead-shard](plain-producer-stalled-beside-a-dead-shard.md) | One record for a shard without a majority held up all of a plain producer's answers |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
@@ -207,16 +249,27 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [quiet-writer-not-told](quiet-writer-not-told.md) | A Java writer that was quiet on a shard was not told of its lost writes |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
+| [raw-clock-ended-files-and-counted](raw-clock-ended-files-and-counted.md) | One wrong clock flooded history, and falsified a preview, a rebalance and lag |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
 | [readers-of-a-flood-expired](readers-of-a-flood-expired.md) | Readers of a flood fell behind until they expired |
+| [reads-walked-idle-partitions](reads-walked-idle-partitions.md) | Reads and counts walked through the idle partitions of other streams |
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
+| [recovery-deleted-the-last-sound-files](recovery-deleted-the-last-sound-files.md) | After a forced recovery, returning nodes deleted the last sound copies of a file |
+| [recovery-heard-of-while-stopping](recovery-heard-of-while-stopping.md) | A node stopped before it had compared all its shards |
+| [recut-batches](recut-batches.md) | Idempotent producers' records were saved twice, called saved, or refused for ever |
 | [refusal-lost-before-a-new-epoch](refusal-lost-before-a-new-epoch.md) | A librdkafka producer was told of a restore in only some of the partitions that had lost its records |
+| [refusal-passed-for-silence](refusal-passed-for-silence.md) | A forced recovery overruled nodes that refused the operator |
+| [refusal-without-acks-took-later-writes](refusal-without-acks-took-later-writes.md) | With acks=0, one refused record took all writes behind it |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-handshake-said-nothing](refused-handshake-said-nothing.md) | kafka-python could not log in, and nothing said why |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
+| [registers-shared-one-room](registers-shared-one-room.md) | Groups took the room of producers and of the cluster |
+| [rehearsal-captured-an-empty-founder](rehearsal-captured-an-empty-founder.md) | A rehearsed restore captured an empty live founder |
+| [rehearsal-wrote-to-the-live-cluster](rehearsal-wrote-to-the-live-cluster.md) | Writes to a rehearsed restore were saved in the live cluster |
+| [rejoined-group-read-on-before-its-error](rejoined-group-read-on-before-its-error.md) | A Kafka consumer that restarted in an outage got newer records before its error |
 | [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
@@ -227,6 +280,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stopped shards |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
 | [restart-deleted-writes-after-a-recovery](restart-deleted-writes-after-a-recovery.md) | A restart made given-up nodes delete the writes that they had taken after a recovery |
+| [restart-forgot-damage](restart-forgot-damage.md) | A restart forgot known damage |
 | [restart-soon-after-a-death](restart-soon-after-a-death.md) | A restart just after another node's death stops their shards (open for a crash) |
 | [rested-consumer-ended-its-node](rested-consumer-ended-its-node.md) | A Kafka consumer of a wide topic that had rested ended its node |
 | [restore-after-a-recovery-told-nobody](restore-after-a-recovery-told-nobody.md) | After a recovery and then a restore, `--restored` told neither HTTP writers nor Kafka consumers |
@@ -238,11 +292,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
 | [reused-name-was-not-dense](reused-name-was-not-dense.md) | A feed with a reused name seemed to hold 10^15 records |
+| [revoked-consumer-got-a-false-cause](revoked-consumer-got-a-false-cause.md) | A revoked Kafka consumer was sometimes told that it lacked a right on its topic |
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [safe-to-stop-beside-a-lagging-copy](safe-to-stop-beside-a-lagging-copy.md) | A node was called safe to stop while another was gigabytes behind |
 | [safe-to-stop-with-followers-cut-apart](safe-to-stop-with-followers-cut-apart.md) | A leader was called safe to stop while its followers could not reach each other |
+| [salvage-printed-too-little](salvage-printed-too-little.md) | `node salvage` printed too little, and succeeded |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
@@ -251,6 +307,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [seek-hid-a-dropped-table](seek-hid-a-dropped-table.md) | After a new snapshot, a Debezium copy kept the rows of a dropped table |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
+| [seek-refused-after-a-leave](seek-refused-after-a-leave.md) | A seek or a drop got CONFLICT just after a worker had left |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [shift-hid-later-writes](shift-hid-later-writes.md) | After a shift of dates, given-up nodes deleted writes that they had taken since the recovery |
 | [shift-redated-read-changes](shift-redated-read-changes.md) | A shift of dates gave another time to changes that had been read |
@@ -267,9 +324,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [stall-during-a-stop](stall-during-a-stop.md) | A short stall during another node's orderly stop halted the cluster |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
 | [stamps-were-taken-for-times](stamps-were-taken-for-times.md) | Once the clocks had gone back, Kafka groups skipped records |
+| [start-by-time-was-not-closed](start-by-time-was-not-closed.md) | The cursor of a start by time or age skipped later changes |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
+| [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
+| [stray-consent-deleted-writes](stray-consent-deleted-writes.md) | An `accept-recovery` that nobody had asked for deleted writes and tables |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
@@ -287,12 +347,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
 | [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
 | [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
+| [unnamed-rollback-skips-kafka-records](unnamed-rollback-skips-kafka-records.md) | After an unnamed rollback a Kafka consumer skips (open) |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
+| [waiting-page-kept-its-timers](waiting-page-kept-its-timers.md) | A page that waited at hand-offs filled the heap |
 | [way-back-deleted-a-table](way-back-deleted-a-table.md) | Going back to a left-out history deleted its table |
 | [way-back-deleted-what-it-kept](way-back-deleted-what-it-kept.md) | The manual's way back for some shards deleted the history that it was to keep |
 | [way-back-drops-a-setting](way-back-drops-a-setting.md) | The way back by `go-back` drops the settings and revocations of the side that is kept |
@@ -300,12 +363,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [way-back-safe-point-too-late](way-back-safe-point-too-late.md) | After the way back to an ended history, a Kafka consumer skipped kept records and kept lost ones |
 | [way-back-told-nobody](way-back-told-nobody.md) | After the way back for a whole cluster, a Kafka group went on unaware |
 | [way-back-under-old-ids](way-back-under-old-ids.md) | Going back gave a table of 0.4.0 another table's changes |
+| [wide-feed-filled-the-heap](wide-feed-filled-the-heap.md) | Showing a wide feed ended a small node |
 | [wide-flood-ends-small-heaps](wide-flood-ends-small-heaps.md) | A flood into 400,000 partitions ended nodes with small heaps |
 | [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
+| [worker-expired-while-it-was-checked](worker-expired-while-it-was-checked.md) | A worker lost its streams while its cursors were checked for a loss |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [workers-waited-after-a-resize](workers-waited-after-a-resize.md) | After a resize without room, workers waited with no error |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
+| [write-before-the-restore-was-saved](write-before-the-restore-was-saved.md) | A folder took writes before it had saved its restore |
 | [write-only-token-joined-a-group](write-only-token-joined-a-group.md) | A write-only token joined its owner's live Kafka group |
 | [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
 | [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
