@@ -311,3 +311,8 @@ Changes that are not listed are mechanical (ports, signatures, shared set-up) or
 | `KafkaHeadStartTest` | Stricter. The expected failure must pass. |
 | `EventfulUpgradeTest`, `UpgradeTest`, `StoredFormatsTest` | Stricter. The exceptions are for the added release only, and it is asserted which groups are stopped. No stored line was removed. |
 | `DebeziumTest`, HTTP's `ManualTest` | As strict. They fail sooner when a program hangs or ends. |
+
+## Two scripts of known issues, not yet reviewed
+
+`kafka-group-stands-still-after-suspension` could not run once new Kafka groups stayed stopped after a recovery. It now runs `group accept-new`, as the manual says; its verdict is unchanged.
+`empty-node-at-a-new-address-never-joins` showed its bug in two runs of three, so it is listed as `sometimes`.

@@ -30,4 +30,5 @@ The README lists them. Several entries have no test yet.
 - **Seeds:** 61000372 and 1211 are not traced to a cause, nor are 51009668, 51000121, 51019393, 51002338 and 51007056. 1,500 fresh seeds ran, not 20,000.
 - **In part:** CD2, CD5 to CD8. Nineteen named classes may read the wall clock.
 - **Read, not run:** Kafka's OffsetDelete checks no right on its topics; `Anchor` deletes any `anchor.*`; a flood can keep out a revocation, a seek or a drop; a bug in `Replicas.command` under a request no longer stops the node; `StampSync` is redundant.
+- **Seen once, untraced:** with `acks=0`, 94 of 350 records were missing under overload, and none on 0.6.0; the Debezium copy of an empty table asked for a snapshot after a restart.
 - **Not run:** the audit, which has changed; the hour of fuzzing. Many tests of the crashes, and some of growth and salvage, were not seen to fail without their fixes.

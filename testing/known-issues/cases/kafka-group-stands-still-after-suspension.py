@@ -40,6 +40,7 @@ file = need('the suspension', lambda: re.search(r'accept-tokens-\w+', json.dumps
 until(poll, 30)
 Path(c.data(0), file).write_text('*\n')
 need('the token', lambda: c.call('/v1/tables', via=0)[0] == 200)
+c.wait('available', via=0).cli('group', 'accept-new', '--force', via=0)  # Until then a new group is stopped, as one that may have been lost.
 if CONTROL:
     subscribe()
 
