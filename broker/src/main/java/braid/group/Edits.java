@@ -197,7 +197,8 @@ final class Edits {
         if (start == null) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "Group '" + name + "' is new, so it must say where it starts: earliest, latest or a time.");
+                    "Group '" + name
+                            + "' is new, or has been dropped or lost, so it must say where it starts: earliest, latest or a time.");
         }
         FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
         return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);

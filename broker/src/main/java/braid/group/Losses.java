@@ -74,6 +74,12 @@ final class Losses {
         boolean mayHaveGoneBack = known.stamp() <= shard.marks().coldStartAfter()
                 || known.stamp() > shard.closedStamp()
                 || shard.marks().epochAt(known.stamp()) != known.epoch();
+        if (coordinator.register.stored() == null) {
+            return shard.close(Stamps.NONE)
+                    .thenCompose(closed -> hasKept(shard, known)
+                            ? check(done)
+                            : CompletableFuture.failedFuture(groupIsLost(sync.group())));
+        }
         return mayHaveGoneBack || !oldCursorsToBeDropped(coordinator, sync).isEmpty()
                 ? check(done)
                 : completedFuture(null);
@@ -102,10 +108,7 @@ final class Losses {
     CompletableFuture<Void> checkCommitWithoutGroup(Shard shard, Advance advance) {
         return check(advance.done()).thenRun(() -> {
             if (advance.done().stream().anyMatch(done -> catalog.wasRecoveredSince(done.recoveries(), shard.id()))) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_UNSAFE,
-                        "Group '%s' is gone, and a restore or a forced recovery has followed this cursor. Check your copy, then start the group anew."
-                                .formatted(advance.group()));
+                throw groupIsLost(advance.group());
             }
         });
     }
@@ -120,8 +123,7 @@ final class Losses {
                 .handle((fresh, down) -> down == null)
                 .thenCombine(shard.close(Stamps.NONE), (fresh, closed) -> {
                     boolean isLost = logEnd != null
-                            && (!LossJudge.has(shard, new LogPoint(logEnd.stamp(), logEnd.epoch()), catalog)
-                                    || (fresh && catalog.recoveriesThrough(joined.checksum()) < 0));
+                            && (!hasKept(shard, logEnd) || (fresh && catalog.recoveriesThrough(joined.checksum()) < 0));
                     if (isLost) {
                         throw workerIsUnsafe();
                     }
@@ -157,6 +159,17 @@ final class Losses {
         if (catalog.wasRecoveredSince(known, shard.id())) {
             throw workerIsUnsafe();
         }
+    }
+
+    private boolean hasKept(Shard shard, LogEnd logEnd) {
+        return LossJudge.has(shard, new LogPoint(logEnd.stamp(), logEnd.epoch()), catalog);
+    }
+
+    private static BraidException groupIsLost(String group) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Group '%s' is gone, and a restore or a forced recovery has followed this cursor. Check your copy, then start the group anew."
+                        .formatted(group));
     }
 
     private static BraidException workerIsUnsafe() {

@@ -251,10 +251,22 @@ final class Membership {
         Futures.whenDone(loop, join(null), done -> {}, refusal -> {
             if (refusal.isRetryable()) {
                 loop.schedule(refusal.retryAfterMillis() * 1000L, this::rejoin);
+            } else if (refusal.code() == ErrorCode.NOT_FOUND) {
+                endWithoutGroup(refusal);
             } else {
                 intake.fail(refusal);
             }
         });
+    }
+
+    /** The group may have been lost since the worker was fenced. Only the last answer's place in the log tells that from a drop. */
+    private void endWithoutGroup(BraidException missing) {
+        Sync last = new Sync(options.group, member.id(), Purpose.COMMIT, 0, 0, List.of(), logEnd, recoveries);
+        Futures.whenDone(
+                loop,
+                nodes.call(last, options.reading.via),
+                synced -> intake.fail(missing),
+                refusal -> intake.fail(refusal.code() == ErrorCode.CURSOR_UNSAFE ? refusal : missing));
     }
 
     private void settle(List<Commit> settled, @Nullable BraidException failure) {

@@ -52,7 +52,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The home shard of each affected stream commits a fence, which its mergers do not pass until they know the
  *       outcome.
  *   <li>The moved shards close a stamp at or above every fence and every moved change, and the catalog commits the layout
- *       there. Or at a deadline it aborts.
+ *       there. It aborts at a deadline, or if a forced recovery has come between, which may have lost a fence.
  * </ol>
  *
  * <p>The last two steps need nothing but the recorded proposal and are safe to repeat, so any leader can do them.
@@ -178,12 +178,16 @@ final class LayoutChanger {
         CompletableFuture<Done> settled = settling.get(name);
         if (settled == null) {
             Feed feed = catalog.feed(proposal.feed());
+            var recoveries = catalog.recoveries();
             settled = feed == null
                     ? editor.edit(draft -> decide(draft, proposal, OptionalLong.empty(), List.of()))
                     : calculate(() -> new Transition(feed, feed.layout(), proposal.layout()))
                             .thenCompose(transition -> fence(feed, proposal, transition)
-                                    .thenCompose(fence ->
-                                            editor.edit(draft -> decide(draft, proposal, fence, transition.homes()))));
+                                    .thenCompose(fence -> editor.edit(draft -> decide(
+                                            draft,
+                                            proposal,
+                                            recoveries.equals(catalog.recoveries()) ? fence : OptionalLong.empty(),
+                                            transition.homes()))));
             settling.put(name, settled);
         }
         return settled;

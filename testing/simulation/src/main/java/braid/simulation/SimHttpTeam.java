@@ -138,11 +138,13 @@ final class SimHttpTeam {
                             feed.name(),
                             cluster.pick(List.of(20, 1000)),
                             whole ? "&from=" + start() : "&worker=" + id + "&until_now=" + (random.nextInt(4) == 0));
-            List<Write> due = workersHired == 1 && !whole ? unprocessed().toList() : List.of();
+            List<Write> dueAlone = workersHired == 1 && !whole ? unprocessed().toList() : List.of();
             http.call(request, "", page -> {
                 if (isRefused(page)) {
                     return;
                 }
+                // A second worker may have joined while the request was on its way.
+                List<Write> due = workersHired == 1 ? dueAlone : List.of();
                 page.at("/commit/streams").forEach(held -> epochs.merge(streamOf(held), epochOf(held), Math::max));
                 long micros = random.nextLong(slow ? 5_000_000 : 60_000);
                 slow = false;
@@ -188,7 +190,9 @@ final class SimHttpTeam {
                     ? "{\"feed\":\"%s\",\"cursor\":\"%s\"}".formatted(feed.name(), SimHttp.cursorOf(page))
                     : page.required("commit").toString();
             http.call("POST " + GROUP + "/checkpoints", body, answer -> {
-                if (!isRefused(answer)) {
+                if (whole && losses.wasRolledBack() && SimHttp.errorIn(answer) == ErrorCode.NOT_FOUND) {
+                    read(); // The snapshot has the page's changes, but not the group.
+                } else if (!isRefused(answer)) {
                     check(
                             !outdated || losses.mayHaveLostCheckpoints(),
                             "A worker committed a stream that another had been given",

@@ -182,24 +182,17 @@ final class SimTeam {
         }
 
         private void onEnded(BraidException why) {
-            switch (why.code()) {
-                case CURSOR_UNSAFE -> losses.onTold();
-                case NOT_FOUND -> check(losses.mayHaveLostCheckpoints(), "A worker's group has gone", why);
-                default ->
-                    check(
-                            why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
-                            "A worker was refused for good",
-                            why.code(),
-                            why);
+            if (why.code() == ErrorCode.CURSOR_UNSAFE) {
+                losses.onTold();
+            } else {
+                check(
+                        why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
+                        "A worker was refused for good",
+                        why.code(),
+                        why);
             }
-            // Only a worker that brings the database's cursors can be told that they are lost, so the program starts
-            // again.
-            boolean restarts = why.code() == ErrorCode.NOT_FOUND && database != null && member != null;
             member = null;
             log.onStopped();
-            if (restarts) {
-                join();
-            }
         }
 
         /** A database keeps its cursors, whatever becomes of the worker. */

@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.client.Batch;
 import braid.client.ReadOptions;
@@ -13,6 +14,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
+import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Fence;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +122,42 @@ class FencesTest extends Story {
                 .containsExactly(3, 2);
         assertThat(refusals).contains(ErrorCode.BUSY);
         awaitCaughtUp(all);
+    }
+
+    /** The giving shard is slow to close the move's stamp, so the move is still open when its fence is lost. */
+    @Test
+    void aMoveWhoseFenceIsLostToAForcedRecoverySkipsNothing() {
+        int home = changes.homes().get(3);
+        SimNode survivor = followerOf(home);
+        List<SimNode> lost = cluster.replicasOf(home).stream()
+                .filter(node -> node != survivor)
+                .toList();
+        gained = keyIn(IntStream.range(0, 4)
+                .filter(shard -> !cluster.replicasOf(shard).contains(survivor))
+                .filter(shard -> leaderOf(shard) != leaderOf(Catalog.SHARD))
+                .findFirst()
+                .orElseThrow());
+        lost.forEach(node -> network.cut(node.name(), survivor.name()));
+        boolean[] isClosing = {false};
+        network.intercept((from, to, envelope, forward) -> {
+            boolean isLastStep = !isClosing[0] && envelope.message() instanceof Close close && close.stamp() > 0;
+            isClosing[0] |= isLastStep;
+            forward.accept(envelope, isLastStep ? 2_700_000 : 0);
+        });
+        CompletableFuture<Reshaped> moved = move(gained, 3);
+        world.runUntil(() -> isClosing[0]);
+        lost.forEach(node -> node.host.kill());
+        world.runFor(1_200_000);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), home));
+
+        SimReader reader = reader(3).via(survivor).open();
+        List<Write> writes = List.of(save(gained), save(own));
+        await(() -> reader.changes.contains(writes.get(1)));
+        assertThat(moved).isNotDone();
+        Feed after = world.await(moved).feed();
+
+        assertThat(after.layout().since())
+                .isGreaterThanOrEqualTo(writes.get(1).position().stamp());
     }
 
     private SimReader openReader() {

@@ -19,6 +19,7 @@ import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Sync;
 import braid.testing.SimDisk;
+import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,6 +193,47 @@ final class RestoredGroupsTest extends Story {
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(added.from(Start.after(lost))));
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> commit(lost));
         assertRefused(ErrorCode.NOT_FOUND, () -> read(added.from(Start.earliest())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdleWorkerOfAGroupThatTheBackupLacksIsToldOfTheLoss(boolean isNoticed) {
+        List<SimDisk.Image> backup = backUp();
+        GroupWorker idle = join();
+
+        if (isNoticed) {
+            restore(backup);
+        } else {
+            rollBack(backup);
+        }
+        pass(10);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, idle::poll);
+    }
+
+    @Test
+    void soIsOneThatWasFencedJustBefore() {
+        List<SimDisk.Image> backup = backUp();
+        SimHost host = cluster.newHost("fenced");
+        GroupWorker fenced = world.await(
+                cluster.client(host).joinAsync(GroupOptions.of(GROUP, "changes").startingAt(Start.earliest())));
+        network.isolate(host.name());
+        pass(30);
+        boolean[] isJoining = {false};
+        network.intercept((from, to, envelope, forward) -> {
+            isJoining[0] |= envelope.message() instanceof Join;
+            if (!(envelope.message() instanceof Join)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        network.heal();
+        await(() -> isJoining[0]);
+
+        restore(backup);
+        network.intercept(null);
+        pass(30);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, fenced::poll);
     }
 
     @Test
