@@ -167,8 +167,8 @@ public final class Peers {
             return;
         }
         link.onClosed(reason -> {
-            if (reason.code() == ErrorCode.CONFLICT) {
-                loop.fail(reason); // Another process runs as this node.
+            if (reason.code() == ErrorCode.CONFLICT && link.node() != LinkProtocol.CLIENT) {
+                loop.fail(reason); // Another process runs as this node, or it was removed.
             } else if (peer.link == link) {
                 peer.link = null;
                 peer.turnedAway = link.wasTurnedAway();

@@ -2,12 +2,13 @@ package braid.access;
 
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
+import braid.link.Request;
 import braid.peer.ToShard;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell the catalog about tokens. Tags 202 to 204. */
+/** What nodes tell one another about tokens and certificates. Tags 202 to 205. */
 public final class AccessProtocol implements Vocabulary.Protocol {
     /** Records the hash of the first token that a node has in its folder. */
     @Tag(202)
@@ -17,6 +18,19 @@ public final class AccessProtocol implements Vocabulary.Protocol {
             return Catalog.SHARD;
         }
     }
+
+    /** Records the hash of the key of a node's certificate. */
+    @Tag(204)
+    record DeclareCertificate(int node, String hash) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
+    /** Fails unless the node's data folder has the {@link RecoveryPermit} with this hash. */
+    @Tag(205)
+    record FindPermit(String hash) implements Request<Done> {}
 
     /** An operator vouches for the tokens of these names, or with {@code *} for all, during the suspension with an id. */
     @Tag(203)

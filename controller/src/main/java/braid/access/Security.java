@@ -4,15 +4,21 @@ import braid.model.Right.Level;
 import braid.model.Token;
 
 /**
- * The two tokens that a node of a secured cluster knows without the catalog.
+ * What a node of a secured cluster knows without the catalog.
  *
  * @param first the admin token with which a cluster starts; it counts until the catalog has it as revoked
  * @param frontends made anew by each process, and good on that node alone, for what its frontends share between callers
+ * @param certificate the hash of the key of the node's certificate, or empty on a simulated network
  */
-public record Security(Token first, Token frontends) {
+public record Security(Token first, Token frontends, String certificate) {
     public static Security of(String firstHash, String frontendsHash) {
         return new Security(
                 Token.forEverything(Token.FIRST, firstHash, Level.ADMIN),
-                Token.forEverything("(doors)", frontendsHash, Level.READ));
+                Token.forEverything("(doors)", frontendsHash, Level.READ),
+                "");
+    }
+
+    public Security withCertificate(String hash) {
+        return new Security(first, frontends, hash);
     }
 }

@@ -18,6 +18,7 @@ import braid.peer.NodeContext;
 import braid.peer.Tenants;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.Feeds;
+import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TokenGuard implements Access {
     /** The command that begins a suspension must still get its answer. New requests are refused at once. */
-    private static final long LAST_ANSWER_MICROS = 1_000_000;
+    static final long LAST_ANSWER_MICROS = 1_000_000;
 
     private record Client(Token token, WriteAuthorizer writes) {}
 
@@ -55,12 +56,18 @@ final class TokenGuard implements Access {
     private final Suspension suspension;
     private final Rights rights;
     private final Lease lease;
+    private final NodeCertificates certificates;
+    private final RecoveryPermit permit;
+    private final String certificate;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
     private long refusals;
 
-    private TokenGuard(NodeContext context, TokenStore tokens, Suspension suspension) {
+    private TokenGuard(NodeContext context, Security security, Suspension suspension) {
         this.context = context;
-        this.tokens = tokens;
+        this.tokens = new TokenStore(context.catalog(), security, suspension);
+        this.certificate = security.certificate();
+        this.certificates = new NodeCertificates(context);
+        this.permit = new RecoveryPermit(context);
         this.suspension = suspension;
         this.rights = new Rights(context.catalog());
         this.lease = new Lease(context, why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
@@ -68,7 +75,7 @@ final class TokenGuard implements Access {
 
     static TokenGuard start(NodeContext context, Security security) {
         Suspension suspension = new Suspension(context);
-        TokenGuard guard = new TokenGuard(context, new TokenStore(context.catalog(), security, suspension), suspension);
+        TokenGuard guard = new TokenGuard(context, security, suspension);
         suspension.onBegun(() -> context.loop().schedule(LAST_ANSWER_MICROS, guard::endSuspended));
         context.dispatcher()
                 .serve(WhoAmI.class, (link, who) -> completedFuture(new Identity(guard.clientOf(link).token)));
@@ -81,11 +88,13 @@ final class TokenGuard implements Access {
     public void manageWith(Editor editor) {
         tokens.serve(editor);
         tokens.declareFirst(context);
+        certificates.serve(editor, certificate);
     }
 
     @Override
     public void greet(Link link, Hello hello) {
         if (hello.node() != LinkProtocol.CLIENT) {
+            certificates.admit(link, hello.token());
             return;
         }
         if (hello.token().isEmpty()) {
@@ -187,11 +196,24 @@ final class TokenGuard implements Access {
         });
     }
 
-    /** A revoked admin must not make itself a new token through a node whose copy of the catalog is behind. */
+    /** A revoked admin must neither make itself a new token nor force a recovery, through a node whose copy of the catalog is behind. */
     private CompletableFuture<?> confirm(Link link, Message request) {
+        if (request instanceof Recover recover) {
+            return permit.require(clientOf(link).token, recover, confirmByCatalog(link));
+        }
         return request instanceof CreateToken || request instanceof RevokeToken
-                ? context.catalog().refresh().thenApply(fresh -> clientOf(link))
+                ? confirmByCatalog(link)
                 : completedFuture(null);
+    }
+
+    /** A revocation that the present catalog brings has ended the link. */
+    private CompletableFuture<Void> confirmByCatalog(Link link) {
+        return context.catalog().refresh().thenRun(() -> {
+            BraidException suspended = tokens.suspensionOf(clientOf(link).token);
+            if (suspended != null) {
+                throw suspended;
+            }
+        });
     }
 
     private static Message visibleTo(Token token, Message reply) {

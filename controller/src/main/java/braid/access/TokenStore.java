@@ -6,7 +6,6 @@ import static braid.protocol.Arguments.require;
 import braid.access.AccessProtocol.DeclareFirstToken;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
-import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
@@ -43,7 +42,6 @@ final class TokenStore {
     private static final int MAX_BYTES = 512 << 10;
 
     private static final long FORGETTING_MICROS = 300_000_000;
-    private static final long DECLARING_MICROS = 500_000;
 
     private final Catalog catalog;
     private final Security security;
@@ -77,12 +75,7 @@ final class TokenStore {
     void declareFirst(NodeContext context) {
         DeclareFirstToken own =
                 new DeclareFirstToken(context.self(), security.first().hash());
-        Runnable again = () -> context.loop().schedule(DECLARING_MICROS, () -> declareFirst(context));
-        if (own.equals(catalog.get(FIRST, own.node())) || !isMember(own.node())) {
-            again.run();
-        } else {
-            Futures.whenDone(context.loop(), context.leaders().call(own), done -> again.run(), refusal -> again.run());
-        }
+        Declaration.keep(context, own, () -> own.equals(catalog.get(FIRST, own.node())));
     }
 
     private CompletableFuture<?> forgetRemovedNodes(Editor editor) {

@@ -2,6 +2,7 @@ package braid.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
 import braid.control.ForcedRecovery;
@@ -12,6 +13,8 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.AdminProtocol.Recover;
+import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -130,9 +133,38 @@ final class LaggingNodeTest {
         world.runFor(Duration.ofMinutes(2));
         assertThat(outcome(admin.describe("orders"))).isEqualTo("UNAVAILABLE");
 
-        world.await(ForcedRecovery.ofAll(admin.admin()));
+        SuspendedTokensTest.recover(
+                world, "db3", admin, world.await(admin.admin().previewRecovery()));
         SuspendedTokensTest.write(world, "db0", SuspendedTokensTest.fileToWrite(world, admin), "first");
         assertThat(outcome(admin.describe("orders"))).isEqualTo("OK");
+    }
+
+    @Test
+    void aRevokedAdminForcesNoRecoveryOnANodeThatHasNotHeard() throws IOException {
+        BraidClient leaver = connect(0, create("leaver"));
+        for (String other : List.of("db1", "db2", "db3")) {
+            world.network().cut("db0", other);
+        }
+        world.await(connect(1, first).tokens().revoke("leaver"));
+        List.of("db1", "db2", "db3").forEach(other -> world.network().cut("client", other));
+        world.runFor(Duration.ofSeconds(5));
+        List<Recovered> plan = List.of(world.await(leaver.admin().previewRecovery(Catalog.SHARD)));
+        assertThat(outcome(leaver.call(new Recover(plan)))).isEqualTo("FORBIDDEN");
+
+        SuspendedTokensTest.write(world, "db0", SuspendedTokensTest.permitFor(world, admin, plan), "");
+
+        assertThat(outcome(leaver.call(new Recover(plan)))).isEqualTo("FORBIDDEN");
+        assertThat(outcome(admin.call(new Recover(List.of())))).isEqualTo("FORBIDDEN");
+        assertThat(outcome(admin.call(new Recover(plan)))).isEqualTo("OK");
+    }
+
+    @Test
+    void aRecoveryNeedsNoFileWhileTheCatalogConfirmsItsToken() {
+        world.host("db2").kill();
+        world.host("db3").kill();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(world.await(ForcedRecovery.ofAll(admin.admin()))).isNotEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package braid.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
@@ -14,6 +15,7 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
@@ -136,7 +138,7 @@ final class SuspendedTokensTest {
         start(0);
         world.runFor(Duration.ofSeconds(4));
 
-        world.await(ForcedRecovery.ofAll(admin.admin()));
+        recover(world, "db0", admin, world.await(admin.admin().previewRecovery()));
 
         assertThat(outcomeFor(leaver)).contains("suspended");
     }
@@ -147,7 +149,7 @@ final class SuspendedTokensTest {
         start(0, 1);
         world.runFor(Duration.ofSeconds(4));
 
-        world.await(ForcedRecovery.ofAll(admin.admin()));
+        recover(world, "db0", admin, world.await(admin.admin().previewRecovery()));
 
         assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
     }
@@ -160,7 +162,7 @@ final class SuspendedTokensTest {
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
-        world.await(ForcedRecovery.ofAll(admin.admin()));
+        recover(world, "db0", admin, world.await(admin.admin().previewRecovery()));
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
@@ -185,7 +187,7 @@ final class SuspendedTokensTest {
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
-        world.await(ForcedRecovery.ofAll(admin.admin()));
+        recover(world, "db0", admin, world.await(admin.admin().previewRecovery()));
         write(world, "db0", fileToWrite(world, admin), "*");
         assertThat(outcomeFor(leaver)).isEqualTo(SERVED);
         kill(0);
@@ -199,9 +201,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        assertThatThrownBy(
-                        () -> world.await(ForcedRecovery.ofShard(connect(first).admin(), Catalog.SHARD)))
-                .hasMessageContaining("revocation of token leaver");
+        assertThatThrownBy(this::recoverCatalog).hasMessageContaining("revocation of token leaver");
         for (int node : List.of(1, 2)) {
             host(node).restart();
             host(node).disk().create("accept-recovery").close();
@@ -212,6 +212,36 @@ final class SuspendedTokensTest {
         world.await(ForcedRecovery.ofShard(connect(first).admin(), Catalog.SHARD));
 
         assertThat(outcomeFor(leaver)).contains("suspended");
+    }
+
+    @Test
+    void aSuspendedAdminForcesNoRecovery() throws IOException {
+        kill(1, 2);
+        world.runFor(Duration.ofSeconds(4));
+        recover(world, "db0", admin, List.of(world.await(admin.admin().previewRecovery(Catalog.SHARD))));
+
+        assertThatThrownBy(
+                        () -> world.await(ForcedRecovery.ofAll(connect(leaver).admin())))
+                .hasMessageContaining("allow-recovery-");
+    }
+
+    private void recoverCatalog() throws IOException {
+        BraidClient client = connect(first);
+        recover(world, "db1", client, List.of(world.await(client.admin().previewRecovery(Catalog.SHARD))));
+    }
+
+    /** Applies a plan as an operator does who has a host's data folder. */
+    static void recover(World world, String host, BraidClient client, List<Recovered> plan) throws IOException {
+        write(world, host, permitFor(world, client, plan), "");
+        world.await(client.admin().recover(plan));
+    }
+
+    /** Returns the name of the file that allows a plan, as its refusal gives it. */
+    static String permitFor(World world, BraidClient client, List<Recovered> plan) {
+        Throwable refusal = catchThrowable(() -> world.await(client.admin().recover(plan)));
+        Matcher name = Pattern.compile("allow-recovery-\\w+").matcher(String.valueOf(refusal));
+        assertThat(name.find()).as("a file's name in %s", refusal).isTrue();
+        return name.group();
     }
 
     /** Returns the name of the file that accepts tokens, as the status gives it. */

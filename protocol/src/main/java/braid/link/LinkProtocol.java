@@ -21,7 +21,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * when it learns its cluster or its history.
      *
      * @param cluster the cluster's random id, or 0 if the sender does not know it yet
-     * @param token a client's credential, or empty
+     * @param token a client's credential, or empty. In a node's greeting, TLS puts the hash of its certificate's key here.
      * @param incarnation drawn at random when a node's process starts; 0 from a client
      * @param to the node that was dialled, or {@link #ANY_NODE}
      * @param forks checksums of the recoveries that made the sender's catalog, if its epoch does not identify it
@@ -122,20 +122,24 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
 
         public Hello withOrigin(long id, long mark, List<Integer> seeds) {
-            return with(to, id, mark, seeds);
+            return with(token, to, id, mark, seeds);
+        }
+
+        public Hello withToken(String credential) {
+            return with(credential, to, historyId, folderMark, founders);
         }
 
         Hello addressedTo(int receiver) {
-            return with(receiver, historyId, folderMark, founders);
+            return with(token, receiver, historyId, folderMark, founders);
         }
 
-        private Hello with(int receiver, long id, long mark, List<Integer> seeds) {
+        private Hello with(String credential, int receiver, long id, long mark, List<Integer> seeds) {
             return new Hello(
                     version,
                     oldestVersion,
                     cluster,
                     node,
-                    token,
+                    credential,
                     incarnation,
                     receiver,
                     forks,

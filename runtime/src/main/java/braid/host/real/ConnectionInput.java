@@ -8,7 +8,6 @@ import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
-import braid.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -142,10 +141,11 @@ final class ConnectionInput {
                 connection.abort(String.valueOf(garbage.getMessage()));
                 break;
             }
-            if (envelope == null || !admits(envelope.message())) {
+            Envelope admitted = envelope == null ? null : admit(envelope);
+            if (admitted == null) {
                 break;
             }
-            connection.tell(envelope);
+            connection.tell(admitted);
         }
         return false;
     }
@@ -160,11 +160,12 @@ final class ConnectionInput {
         }
     }
 
-    /** The first message shows whether the other side is a node, or needs a client's place. */
-    private boolean admits(Message message) {
+    /** The first message shows whether the other side is a node, or needs a client's place. Returns null for a refusal. */
+    private @Nullable Envelope admit(Envelope envelope) {
         try {
-            if (message instanceof Hello hello) {
-                HandshakeLimits.checkClaim(tls, hello);
+            Envelope admitted = envelope;
+            if (envelope.message() instanceof Hello hello) {
+                admitted = new Envelope(envelope.call(), HandshakeLimits.certify(tls, hello));
                 decoder.frames.setLimit(Limits.FRAME_BYTES);
                 if (hello.node() != LinkProtocol.CLIENT) {
                     connection.expectNode();
@@ -174,10 +175,10 @@ final class ConnectionInput {
                 connection.takePlace();
                 placed = true;
             }
-            return true;
+            return admitted;
         } catch (BraidException refusal) {
             refuse(0, refusal);
-            return false;
+            return null;
         }
     }
 }

@@ -5,11 +5,14 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Token;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.security.cert.Certificate;
+import java.util.HexFormat;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -36,15 +39,20 @@ public final class HandshakeLimits {
                 && first.slice(first.readerIndex(), length).equals(Unpooled.wrappedBuffer(Frames.PREAMBLE.copy()));
     }
 
-    /** Throws if the other side greets as a node, and has shown no certificate. TLS has checked any that it showed. */
-    static void checkClaim(@Nullable SSLEngine tls, Hello hello) {
-        if (tls != null && hello.node() != LinkProtocol.CLIENT) {
-            try {
-                var unused = tls.getSession().getPeerCertificates();
-            } catch (SSLPeerUnverifiedException none) {
-                throw new BraidException(
-                        ErrorCode.UNAUTHENTICATED, "A node must show a certificate of this cluster's.");
-            }
+    /** Returns the hash by which a certificate is known. It is that of the key, since a signature has several forms. */
+    public static String hashOf(Certificate certificate) {
+        return Token.hashOf(HexFormat.of().formatHex(certificate.getPublicKey().getEncoded()));
+    }
+
+    /** Names a node's certificate in its greeting, and throws if it has shown none. TLS has checked any that it showed. */
+    static Hello certify(@Nullable SSLEngine tls, Hello hello) {
+        if (tls == null || hello.node() == LinkProtocol.CLIENT) {
+            return hello;
+        }
+        try {
+            return hello.withToken(hashOf(tls.getSession().getPeerCertificates()[0]));
+        } catch (SSLPeerUnverifiedException none) {
+            throw new BraidException(ErrorCode.UNAUTHENTICATED, "A node must show a certificate of this cluster's.");
         }
     }
 }

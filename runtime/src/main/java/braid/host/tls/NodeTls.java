@@ -15,6 +15,8 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * TLS for one node's process. Between nodes both ends show a certificate, and host names are not compared: any holder
- * of one is trusted with everything, wherever it is.
+ * of one is trusted with everything, wherever it is, until its node is removed.
  */
 public final class NodeTls {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
@@ -33,6 +35,7 @@ public final class NodeTls {
     private final SslContext accepting;
     private final SslContext dialling;
     private final SslContext frontends;
+    private final String certificate;
     private final Map<Address, Long> warnedAt = new ConcurrentHashMap<>();
 
     /** Reads a node's files, and throws unless clients would accept them at each of these addresses. */
@@ -47,6 +50,7 @@ public final class NodeTls {
         dialling = dialler(folder, "");
         SslContext strict = dialler(folder, "HTTPS");
         advertised.forEach(address -> rehearse(folder, strict, address));
+        certificate = hashOfCertificate(folder);
         if (!OpenSsl.isAvailable()) {
             LOG.warn(
                     "TLS runs on the JDK's slower engine, since BoringSSL did not load ({}). It needs Linux on x86-64, and a folder"
@@ -54,6 +58,11 @@ public final class NodeTls {
                     OpenSsl.unavailabilityCause().getMessage(),
                     System.getProperty("java.io.tmpdir"));
         }
+    }
+
+    /** Returns the hash by which other nodes know this one's certificate. */
+    public String certificate() {
+        return certificate;
     }
 
     /** Adds TLS to a loop's network. */
@@ -77,6 +86,16 @@ public final class NodeTls {
         WrongProtocol onlyTls =
                 new WrongProtocol(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
         channel.pipeline().addLast(onlyTls, context.newHandler(channel.alloc()));
+    }
+
+    private static String hashOfCertificate(NodeFolder folder) {
+        try {
+            return HandshakeLimits.hashOf(
+                    CertificateFactory.getInstance("X.509").generateCertificate(Tls.pem(folder.certificate())));
+        } catch (CertificateException e) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "Cannot read %s (%s).".formatted(folder.certificate(), e.getMessage()));
+        }
     }
 
     private static SslContextBuilder serving(NodeFolder folder) {

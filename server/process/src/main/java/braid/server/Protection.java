@@ -87,7 +87,8 @@ public final class Protection {
                 .toList();
         String frontendsToken = Secrets.newToken();
         Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(frontendsToken));
-        return new Protection(file, new NodeTls(folder, advertised), security, frontendsToken);
+        NodeTls tls = new NodeTls(folder, advertised);
+        return new Protection(file, tls, security.withCertificate(tls.certificate()), frontendsToken);
     }
 
     private static void requireLoopback(Configuration file, String lackAndRemedy) {

@@ -68,12 +68,17 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
 
     private List<Recovered> recoverAll() {
         List<Recovered> plan = scene.retrying("preview", () -> faults.ask(Admin::previewRecovery));
-        List<Recovered> done = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(plan)));
+        List<Recovered> done = recover(plan);
         scene.step("recovered shards " + done.stream().map(Recovered::shard).toList());
         if (done.isEmpty()) {
             scene.trouble("loss", "no shard needed a recovery");
         }
         return done;
+    }
+
+    private List<Recovered> recover(List<Recovered> plan) {
+        return scene.retrying(
+                "recover", () -> SuspendedTokens.allowing(cluster, () -> faults.ask(admin -> admin.recover(plan))));
     }
 
     private long keptUntil(Recovered step) {
@@ -121,7 +126,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
             } else if (!atOnce && isStuck) {
                 Recovered step =
                         scene.retrying("preview", () -> faults.ask(admin -> admin.previewRecovery(shard.shard())));
-                long keptUntil = keptUntil(scene.retrying("recover", () -> faults.ask(admin -> admin.recover(step))));
+                long keptUntil = keptUntil(recover(List.of(step)).get(0));
                 scene.step("recovered shard %d, kept until %.1f s"
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);

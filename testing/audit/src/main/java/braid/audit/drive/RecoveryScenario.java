@@ -42,7 +42,8 @@ record RecoveryScenario(Recorder recorder, LocalCluster cluster) {
         try (BraidClient client = login.connect(cluster.address(survivor), FrontendProbe.TIMEOUT)) {
             Admin admin = client.admin();
             for (ShardStatus shard : client.await(admin.status()).shards()) {
-                client.await(admin.previewRecovery(shard.shard()).thenCompose(admin::recover));
+                var step = client.await(admin.previewRecovery(shard.shard()));
+                SuspendedTokens.allowing(cluster, () -> client.await(admin.recover(step)));
             }
             boolean suspended = Scene.await(FrontendProbe.TIMEOUT, () -> SuspendedTokens.acceptIn(cluster));
             expect("whether tokens are suspended", "true", String.valueOf(suspended));

@@ -1,0 +1,86 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes 0 to 2 share a certificate. Node 3 has it at first, and then one of its own. */
+@Timeout(240)
+final class RemovedHostTest {
+    private static final String HOST = "leaver";
+
+    @Test
+    void aRemovedNodesCertificateMakesNoNodeUnlessAMemberStillHasIt(@TempDir Path folder) throws Exception {
+        try (SecuredCluster cluster = new SecuredCluster(folder)) {
+            LocalCluster nodes = cluster.nodes;
+            nodes.add(1);
+            nodes.awaitMembers(List.of(3));
+            nodes.kill(3);
+            renewCertificate(nodes);
+            nodes.start(3);
+            nodes.awaitReady();
+            while (cluster.admin.await(cluster.admin.admin().status()).shards().stream()
+                    .noneMatch(shard -> shard.leader() == 3)) {
+                Thread.sleep(100);
+            }
+
+            cluster.admin.await(cluster.admin.admin().remove(3));
+            awaitRefusal(cluster, 1);
+
+            nodes.wipeDisk(3);
+            set(nodes, "id", "4");
+            nodes.start(3);
+            awaitRefusal(cluster, 2);
+            assertThat(nodes.running()).containsExactly(0, 1, 2);
+            cluster.admin.await(cluster.admin.writer().put("orders", "order-2", "placed"));
+
+            renewCertificate(nodes);
+            nodes.start(3);
+            while (members(cluster) < 4) {
+                assertThat(nodes.running()).contains(3);
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static void awaitRefusal(SecuredCluster cluster, int count) throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (cluster.nodes.running().contains(3)) {
+            assertThat(deadline - System.nanoTime())
+                    .as(Files.readString(cluster.nodes.log(3)))
+                    .isPositive();
+            Thread.sleep(100);
+        }
+        assertThat(Files.readAllLines(cluster.nodes.log(3)))
+                .filteredOn(line -> line.contains("has ended its certificate"))
+                .hasSizeGreaterThanOrEqualTo(count);
+        assertThat(members(cluster)).isEqualTo(3);
+    }
+
+    private static int members(SecuredCluster cluster) {
+        return cluster.admin.await(cluster.admin.admin().status()).nodes().size();
+    }
+
+    private static void renewCertificate(LocalCluster nodes) throws IOException {
+        Files.deleteIfExists(nodes.authority().host(HOST).key());
+        nodes.authority().provide(List.of(HOST), List.of("127.0.0.1"));
+        set(nodes, "security", nodes.authority().host(HOST).path().toString());
+    }
+
+    private static void set(LocalCluster nodes, String name, String value) throws IOException {
+        Path file = nodes.folder().resolve("node3/braid.conf");
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replaceAll("(?m)^" + name + " = .*", Matcher.quoteReplacement(name + " = " + value)));
+    }
+}
