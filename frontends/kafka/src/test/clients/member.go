@@ -31,7 +31,6 @@ func (p printer) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.
 func main() {
 	config := sarama.NewConfig()
 	config.Version = sarama.V2_1_0_0
-	config.Consumer.Offsets.Retention = time.Hour // Without it, old releases commit in a version that Kafka 4 has dropped.
 	group, err := sarama.NewConsumerGroup(strings.Split(os.Args[1], ","), os.Args[3], config)
 	if err != nil {
 		panic(err)

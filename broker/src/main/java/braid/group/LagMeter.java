@@ -146,7 +146,7 @@ final class LagMeter {
                     Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
                     return cursor != null
                             ? lagAfterCursor(place, cursor, feed, step)
-                            : lagAfterOffset(place, feed, step);
+                            : lagAfterOffset(place, stream.owedFromMillis(), feed, step);
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -218,13 +218,22 @@ final class LagMeter {
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
-    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed, Step step) {
-        if (place.offset < 0) {
+    private CompletableFuture<Lag> lagAfterOffset(Place place, long owedFromMillis, Feed feed, Step step) {
+        if (place.offset < 0 && owedFromMillis == 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
         Map<Integer, PartitionSet> partitions =
                 feed.partitionsOf(place.stream, feed.layouts().get(0));
         step.counts += partitions.size();
+        if (place.offset < 0) {
+            List<CompletableFuture<Long>> older = new ArrayList<>();
+            partitions.forEach(
+                    (shard, set) -> older.add(count(shard, set, Stamps.ofMillis(owedFromMillis) - 1, Stamps.NONE)));
+            // A negative place is apart from every offset's.
+            return sum(older)
+                    .thenCompose(before ->
+                            lagAfter(before, new Place(place.feedIdentity, place.stream, null, ~before), partitions));
+        }
         OffsetBases bases = OffsetBases.of(context.catalog(), feed, partitions.keySet());
         CompletableFuture<Long> position = bases.last() == 0
                 ? CompletableFuture.completedFuture(place.offset)

@@ -15,8 +15,11 @@ import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -105,14 +108,50 @@ final class Statuses {
         Map<KafkaPartition, Long> offsets = new TreeMap<>(order);
         group.members().forEach(member -> member.partitions().forEach(each -> workers.put(each, member.name())));
         workers.keySet().forEach(each -> offsets.put(each, -1L));
+        Set<String> remade = new HashSet<>();
         group.offsets().forEach(each -> {
             Feed feed = catalog.feed(each.feed());
             boolean madeAnew = feed != null && feed.identity() != each.identity();
+            if (madeAnew) {
+                remade.add(each.feed());
+            }
             offsets.put(new KafkaPartition(each.feed(), each.stream()), madeAnew ? 0 : each.offset());
         });
+        Map<String, Long> owedFrom = owedFrom(group);
+        // librdkafka and kafkajs commit nothing for a partition that was quiet while they ran.
+        for (String topic : owedFrom.keySet()) {
+            Feed feed = catalog.feed(topic);
+            int partitions = feed == null || !feed.prefixes().isEmpty()
+                    ? 0
+                    : feed.layouts().get(0).streams();
+            for (int stream = 0; stream < partitions; stream++) {
+                offsets.putIfAbsent(new KafkaPartition(topic, stream), remade.contains(topic) ? 0L : -1L);
+            }
+        }
         List<StreamStatus> streams = new ArrayList<>();
         offsets.forEach((each, offset) -> streams.add(new StreamStatus(
-                each.feed(), each.stream(), workers.getOrDefault(each, ""), null, offset, false, null, Lag.NONE)));
+                each.feed(),
+                each.stream(),
+                workers.getOrDefault(each, ""),
+                null,
+                offset,
+                false,
+                null,
+                Lag.NONE,
+                offset < 0 ? owedFrom.getOrDefault(each.feed(), 0L) : 0)));
         return streams;
+    }
+
+    /** Returns the topics whose every partition a group resumes in, each with the millisecond when it got them, or 0 if that is unknown. */
+    private static Map<String, Long> owedFrom(KafkaGroup group) {
+        Map<String, Long> topics = new HashMap<>();
+        for (int i = 0; i < group.begun().size() && !group.offsets().isEmpty(); i++) {
+            if (i >= group.givenAt().size()) {
+                topics.put(group.begun().get(i), 0L);
+            } else if (group.givenAt().get(i) > 0) {
+                topics.put(group.begun().get(i), group.givenAt().get(i));
+            }
+        }
+        return topics;
     }
 }

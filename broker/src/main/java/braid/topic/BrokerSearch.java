@@ -144,7 +144,7 @@ final class BrokerSearch {
     }
 
     /** Rendezvous hashing. A node that is leaving comes last. */
-    private List<Integer> orderFor(long client) {
+    List<Integer> orderFor(long client) {
         return context.catalog().members().stream()
                 .sorted(Comparator.comparing((Member member) -> !member.takesReplicas())
                         .thenComparingLong(member -> new SplittableRandom(client + member.node()).nextLong()))

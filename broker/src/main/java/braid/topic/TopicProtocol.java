@@ -3,6 +3,7 @@ package braid.topic;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.Partitioner;
 import braid.protocol.KafkaChecks.PartitionerInUse;
@@ -19,7 +20,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 and 842. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673, 842 and 873. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -79,6 +80,9 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(842)
     public record ReadEnds(int shard, int feed, long after, boolean exact) implements ToShard<Ends> {}
+
+    @Tag(873)
+    public record ReadDelivered(Deliveries.Recipient recipient) implements Request<Delivered> {}
 
     @Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}

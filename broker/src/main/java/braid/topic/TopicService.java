@@ -53,7 +53,8 @@ public final class TopicService implements Shards.Observer {
         this.newProducers = new NewProducers(context);
     }
 
-    public static void start(NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach) {
+    public static void start(
+            NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach, Deliveries deliveries) {
         TopicService topics = new TopicService(context, proxy, OwedParts.of(shards));
         shards.observe(topics);
         shards.serve(
@@ -78,6 +79,7 @@ public final class TopicService implements Shards.Observer {
         BrokerSearch brokers = new BrokerSearch(context, reach, shards);
         context.dispatcher().serve(GetBroker.class, (link, get) -> brokers.ask(get));
         context.dispatcher().serve(FindBrokers.class, (link, find) -> brokers.find(find));
+        deliveries.serve(brokers);
         EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
         context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));

@@ -79,6 +79,7 @@ final class Rights {
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
         onFeed(Level.READ, KafkaProtocol.ClaimOffset.class, KafkaProtocol.ClaimOffset::feed);
         onFeed(Level.READ, KafkaChecks.PeekHistory.class, KafkaChecks.PeekHistory::feed);
+        onFeed(Level.READ, KafkaChecks.FindDelivered.class, KafkaChecks.FindDelivered::feed);
         onFeed(Level.READ, KafkaChecks.FindEnds.class, KafkaChecks.FindEnds::feed);
         onFeed(Level.WRITE, KafkaChecks.CheckRoom.class, KafkaChecks.CheckRoom::table);
         onFeed(Level.WRITE, KafkaChecks.ProposePartitioner.class, KafkaChecks.ProposePartitioner::table);

@@ -37,6 +37,7 @@ import braid.shard.Fences;
 import braid.shard.PrefixCounts;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
+import braid.topic.Deliveries;
 import braid.topic.TopicService;
 import braid.upkeep.Upkeep;
 import java.io.IOException;
@@ -55,6 +56,7 @@ public final class Node {
     private final Control control;
     private final Monitor monitor;
     private final IsolationCheck reach;
+    private final Deliveries deliveries;
 
     private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         Loop loop = host.loop();
@@ -103,7 +105,8 @@ public final class Node {
         new PrefixCounts(context, shards);
         Proxy proxy = new Proxy(context, router, shards);
         proxy.start();
-        TopicService.start(context, shards, proxy, reach);
+        deliveries = new Deliveries(context);
+        TopicService.start(context, shards, proxy, reach, deliveries);
         new Subscriptions(
                         context,
                         outgoingSubscriptions,
@@ -162,6 +165,10 @@ public final class Node {
 
     public IsolationCheck reach() {
         return reach;
+    }
+
+    public Deliveries deliveries() {
+        return deliveries;
     }
 
     public Shards shards() {

@@ -314,6 +314,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param worker empty if none holds the stream
      * @param cursor null in a Kafka group
      * @param offset in a Kafka group the next to read, otherwise -1
+     * @param owedFromMillis for a Kafka partition without an offset, the millisecond of the stamps from which its lag counts, or 0
      */
     public record StreamStatus(
             String feed,
@@ -323,9 +324,22 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long offset,
             boolean retired,
             @Nullable Wait waiting,
-            Lag lag) {
+            Lag lag,
+            long owedFromMillis) {
+        public StreamStatus(
+                String feed,
+                int stream,
+                String worker,
+                @Nullable Cursor cursor,
+                long offset,
+                boolean retired,
+                @Nullable Wait waiting,
+                Lag lag) {
+            this(feed, stream, worker, cursor, offset, retired, waiting, lag, 0);
+        }
+
         public StreamStatus with(Lag measured) {
-            return new StreamStatus(feed, stream, worker, cursor, offset, retired, waiting, measured);
+            return new StreamStatus(feed, stream, worker, cursor, offset, retired, waiting, measured, owedFromMillis);
         }
     }
 
@@ -400,6 +414,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param hadProgress whether only earlier revisions had an offset above 0. The coordinator keeps that too.
      * @param forgottenBefore unused: it keeps the place of a field that earlier releases stored
      * @param countsAsLost whether it was refused while it might be a lost group, and has committed no progress
+     * @param givenAt for each of {@code begun}, the millisecond of the stamps from which its records are the members' to read, or 0 if the
+     *     group's consumers choose their partitions. Empty if that is not known
      */
     @Tag(191)
     public record KafkaGroup(
@@ -411,22 +427,32 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<String> begun,
             boolean hadProgress,
             long forgottenBefore,
-            boolean countsAsLost)
+            boolean countsAsLost,
+            List<Long> givenAt)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
-            this(revision, members, offsets, state, 0, List.of(), false, 0, false);
+            this(revision, members, offsets, state, 0, List.of(), false, 0, false, List.of());
         }
 
         public KafkaGroup at(long newRevision) {
             return new KafkaGroup(
-                    newRevision, members, offsets, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost);
+                    newRevision,
+                    members,
+                    offsets,
+                    state,
+                    knownLoss,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt);
         }
 
         /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
         public boolean hasProgress() {
-            return hadProgress || offsets.stream().anyMatch(each -> each.offset > 0);
+            return hadProgress || offsets.stream().anyMatch(KafkaOffset::isProgress);
         }
 
         /** Returns the next revision. */
@@ -440,7 +466,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                             begun,
                             false,
                             forgottenBefore,
-                            countsAsLost)
+                            countsAsLost,
+                            givenAt)
                     .after(this);
         }
 
@@ -448,14 +475,23 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         public KafkaGroup after(KafkaGroup before) {
             boolean had = before.hasProgress()
                     && !offsets.isEmpty()
-                    && offsets.stream().allMatch(each -> each.offset <= 0);
+                    && offsets.stream().noneMatch(KafkaOffset::isProgress);
             return new KafkaGroup(
-                    revision, members, offsets, state, knownLoss, begun, had, forgottenBefore, countsAsLost);
+                    revision, members, offsets, state, knownLoss, begun, had, forgottenBefore, countsAsLost, givenAt);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
             return new KafkaGroup(
-                    revision, members, offsets, state, checksum, begun, hadProgress, forgottenBefore, countsAsLost);
+                    revision,
+                    members,
+                    offsets,
+                    state,
+                    checksum,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -464,7 +500,16 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
             return new KafkaGroup(
-                    revision, members, dated, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost);
+                    revision,
+                    members,
+                    dated,
+                    state,
+                    knownLoss,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt);
         }
     }
 
@@ -477,17 +522,27 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * An offset counts as 0 once {@code identity} is not that of the feed of this name.
      *
      * @param uncheckedAt {@link #CHECKED} if it is known to have existed when it was committed, and otherwise the
-     *     millisecond of that. Earlier releases stored 0.
+     *     millisecond of that. Only earlier releases stored such offsets, and the earliest with 0.
+     * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
      */
-    public record KafkaOffset(String feed, int stream, long offset, String metadata, long identity, long uncheckedAt) {
+    public record KafkaOffset(
+            String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
-            this(feed, stream, offset, metadata, identity, CHECKED);
+            this(feed, stream, offset, metadata, identity, CHECKED, false);
+        }
+
+        public static KafkaOffset start(String feed, int stream, long offset, long identity) {
+            return new KafkaOffset(feed, stream, offset, "", identity, CHECKED, true);
+        }
+
+        public boolean isProgress() {
+            return offset > 0 && !isStart;
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart);
         }
     }
 }

@@ -9,7 +9,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the Kafka frontend asks before it starts a group or a batch, or reports an end. Tags 220 to 224, 360, 671, 672, 840 and 841. */
+/** What the Kafka frontend asks before it starts a group or a batch, or reports an end. Tags 220 to 224, 360, 671, 672, 840, 841, 871 and 872. */
 public final class KafkaChecks implements Vocabulary.Protocol {
     /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
     @Tag(220)
@@ -59,6 +59,16 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      */
     @Tag(223)
     public record History(boolean exists, boolean hasNewer, long endOffset) implements Message {}
+
+    /** Asks the nodes that may have served a Kafka client what they have sent it of a partition. It needs no leader. */
+    @Tag(871)
+    public record FindDelivered(int feed, int stream, long client) implements Request<Delivered> {}
+
+    /** The client's fetches have reached one offset, and since the other each has begun where the last ended. */
+    @Tag(872)
+    public record Delivered(long from, long to) implements Message {
+        public static final Delivered NONE = new Delivered(0, 0);
+    }
 
     /**
      * Asks one shard for the streams of a feed's first layout that have changed there after a stamp.

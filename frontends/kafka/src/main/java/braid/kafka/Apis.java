@@ -94,8 +94,17 @@ final class Apis {
         CompletableFuture<R> answer(Broker broker, KafkaConnection connection, Head head, Readable body) {
             Q parsed = request.get();
             connection.login.admit(parsed);
+            if (!connection.login.isDone()) {
+                broker.context.trouble().ifPresent(why -> {
+                    throw why;
+                });
+            }
             return handler.apply(new Call<>(broker, connection, head, parse(() -> {
-                parsed.read(body, head.version());
+                if (parsed instanceof OffsetCommitRequestData commit && head.version() == OldCommits.VERSION) {
+                    OldCommits.read(body, commit);
+                } else {
+                    parsed.read(body, head.version());
+                }
                 return parsed;
             })));
         }
@@ -111,7 +120,7 @@ final class Apis {
         add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 3, this::greet);
         add(MetadataRequestData::new, MetadataResponseData::new, 0, 9, Topics::metadata);
         add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 6, Seeks::listOffsets);
-        add(FetchRequestData::new, FetchResponseData::new, 4, 12, Fetch::start);
+        add(FetchRequestData::new, FetchResponseData::new, 4, 12, Apis::fetch);
         add(ProduceRequestData::new, ProduceResponseData::new, 0, 9, Produce::start);
         add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 4, Produce::newProducer);
         add(
@@ -124,7 +133,7 @@ final class Apis {
         add(SyncGroupRequestData::new, SyncGroupResponseData::new, 0, 5, MembershipRequests::sync);
         add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, MembershipRequests::heartbeat);
         add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, MembershipRequests::leave);
-        add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, 2, 8, Commits::commit);
+        add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, OldCommits.VERSION, 8, Commits::commit);
         add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, Commits::fetch);
         add(OffsetDeleteRequestData::new, OffsetDeleteResponseData::new, 0, 0, Commits::delete);
         add(ListGroupsRequestData::new, ListGroupsResponseData::new, 0, 4, GroupAdmin::list);
@@ -210,6 +219,10 @@ final class Apis {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private static CompletableFuture<FetchResponseData> fetch(Call<FetchRequestData> call) {
+        return Fetch.start(call).thenApply(reply -> call.connection().claims.onAnswered(call, reply));
     }
 
     private CompletableFuture<ApiVersionsResponseData> greet(Call<ApiVersionsRequestData> call) {

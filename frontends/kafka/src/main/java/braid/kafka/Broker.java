@@ -95,7 +95,10 @@ final class Broker {
         } catch (BraidException full) {
             connection.drop(full.getMessage());
         }
-        sendAwayIfInTrouble(connection);
+        // To librdkafka a broken TLS handshake is final, and it gives up the requests that it has queued.
+        if (!context.isSecured()) {
+            sendAwayIfInTrouble(connection);
+        }
     }
 
     void forget(KafkaConnection connection) {

@@ -2,7 +2,10 @@ package braid.kafka;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Limits;
+import braid.protocol.KafkaChecks.Delivered;
+import braid.protocol.KafkaChecks.FindDelivered;
 import braid.server.ClientPresence;
 import java.util.Collection;
 import java.util.List;
@@ -41,6 +44,10 @@ record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q request) 
     /** Returns a number for the client that is the same on every node and connection. */
     long client() {
         return connection.clientOf(head);
+    }
+
+    CompletableFuture<Delivered> delivered(Feed feed, int partition) {
+        return caller().client.call(new FindDelivered(feed.id(), partition, client()));
     }
 
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */

@@ -13,9 +13,12 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +32,18 @@ final class Claims {
         Claim(Feed feed, int stream, Offset end) {
             this(feed, stream, Numbering.of(end), end.changes());
         }
+
+        boolean hasGapAfter(long offset) {
+            List<Long> bases = numbering.bases();
+            return !bases.isEmpty() && offset < bases.get(bases.size() - 1);
+        }
     }
+
+    private record Asked(long offset, CompletableFuture<Claim> claim) {}
 
     private static final int CLAIM_BYTES = 400;
 
-    private final Map<TopicPartition, CompletableFuture<Claim>> fetched = new HashMap<>();
+    private final Map<TopicPartition, Asked> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
 
     /** For the partitions in which the client was last told that its offset is beyond the end, that offset. */
@@ -42,30 +52,68 @@ final class Claims {
     /** The identities of the feeds that the client's commits are of, which may have been dropped since. */
     private final Map<TopicPartition, Long> origins = new HashMap<>();
 
-    /** Returns a claim whose end is at or above an offset, or a refusal, which stays until it is forgotten. */
+    private final GapGate gate = new GapGate();
+
+    /** Outlives the connection, and holds nothing of it. */
+    private final AtomicBoolean isOpen = new AtomicBoolean(true);
+
+    private boolean hasDelivered;
+
+    /** Returns a claim whose end is at or above an offset, or that offset's refusal, which stays until it is forgotten. */
     CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
-        CompletableFuture<Claim> claim = fetched.get(name);
-        if (claim != null && !claim.isDone()) {
-            return claim;
+        return claim(call, name, offset).thenCompose(claim -> gate.admit(call.broker().loop, claim, offset));
+    }
+
+    private CompletableFuture<Claim> claim(Call<?> call, TopicPartition name, long offset) {
+        Asked last = fetched.get(name);
+        if (last != null && !last.claim.isDone()) {
+            return last.offset == offset
+                    ? last.claim
+                    : last.claim.handle((other, refusal) -> null).thenCompose(done -> claim(call, name, offset));
         }
+        CompletableFuture<Claim> claim =
+                last == null || (last.offset != offset && last.claim.isCompletedExceptionally()) ? null : last.claim;
         claim = claim == null
                 ? call.caller().topic(name.topic(), name.partition()).thenCompose(feed -> ask(call, feed, name, offset))
                 : claim.thenCompose(known ->
                         has(call, known, offset) ? completedFuture(known) : ask(call, known.feed, name, offset));
         call.broker().lookups.countUntil(claim, Lookups.CALL_BYTES);
-        fetched.put(name, claim);
+        fetched.put(name, new Asked(offset, claim));
         call.connection().onClaims((long) fetched.size() * CLAIM_BYTES);
         return claim;
     }
 
     /** Returns whether a fetch's claim is still unanswered. */
     boolean isAsking(TopicPartition name) {
-        CompletableFuture<Claim> claim = fetched.get(name);
-        return claim != null && !claim.isDone();
+        Asked last = fetched.get(name);
+        return last != null && !last.claim.isDone();
+    }
+
+    /** Notes the offsets that a fetch has carried, which vouch for the client's commits in an outage. */
+    FetchResponseData onAnswered(Call<?> call, FetchResponseData reply) {
+        for (var topic : reply.responses()) {
+            for (var answer : topic.partitions()) {
+                if (answer.records() instanceof Chunks chunks && chunks.sizeInBytes() > 0) {
+                    Asked asked = fetched.get(new TopicPartition(topic.topic(), answer.partitionIndex()));
+                    if (asked != null) {
+                        var unused = asked.claim.thenAccept(claim ->
+                                addDelivery(call, claim, asked.offset, claim.numbering.offsetAt(chunks.endOr(0))));
+                    }
+                }
+            }
+        }
+        return reply;
     }
 
     void forget(TopicPartition name) {
-        fetched.remove(name);
+        Asked last = fetched.remove(name);
+        if (last != null) {
+            var unused = last.claim.whenComplete((claim, failure) -> {
+                if (failure != null && Futures.cause(failure) instanceof BraidException why && !why.isRetryable()) {
+                    gate.onJudged(name);
+                }
+            });
+        }
     }
 
     /** Notes that the client has been told where to resume, so that its later offsets are of this feed. */
@@ -114,6 +162,7 @@ final class Claims {
     }
 
     private CompletableFuture<Claim> ask(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        gate.onAsked(name);
         return call.caller()
                 .client
                 .call(new ClaimOffset(
@@ -121,11 +170,24 @@ final class Claims {
                 .whenComplete((end, failure) -> {
                     if (failure == null) {
                         refused.remove(name);
+                        gate.onJudged(name);
                     } else if (Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)) {
                         refused.put(name, offset);
                     }
                 })
-                .thenApply(end -> new Claim(feed, name.partition(), end));
+                .thenApply(end -> {
+                    Claim claim = new Claim(feed, name.partition(), end);
+                    addDelivery(call, claim, offset, offset);
+                    return claim;
+                });
+    }
+
+    private void addDelivery(Call<?> call, Claim claim, long from, long to) {
+        if (!hasDelivered) {
+            hasDelivered = true;
+            call.connection().channel.closeFuture().addListener(closed -> isOpen.set(false));
+        }
+        call.broker().context.addDelivery(call.client(), claim.feed, claim.stream, from, to, isOpen::get);
     }
 
     private CompletableFuture<Long> requireExists(

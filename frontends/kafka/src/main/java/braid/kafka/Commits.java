@@ -15,7 +15,6 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.KafkaChecks.DrawLine;
-import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 /** A group's committed offsets. They never expire, because "no offset" sends a default consumer to the end. */
 final class Commits {
     private static final int MAX_METADATA_CHARS = 4096;
-    private static final long UNDATED = Long.MAX_VALUE;
 
     private Commits() {}
 
@@ -56,6 +54,7 @@ final class Commits {
         OffsetCommitResponseData reply = new OffsetCommitResponseData();
         List<OffsetCommitResponsePartition> answers = new ArrayList<>();
         List<CompletableFuture<Optional<KafkaOffset>>> offsets = new ArrayList<>();
+        OutageCommit outage = new OutageCommit(call);
         for (var topic : call.request().topics()) {
             OffsetCommitResponseTopic ofTopic = new OffsetCommitResponseTopic().setName(topic.name());
             reply.topics().add(ofTopic);
@@ -63,7 +62,7 @@ final class Commits {
                 var answer = new OffsetCommitResponsePartition().setPartitionIndex(asked.partitionIndex());
                 ofTopic.partitions().add(answer);
                 answers.add(answer);
-                offsets.add(check(call, topic.name(), asked, answer));
+                offsets.add(check(call, outage, topic.name(), asked, answer));
             }
         }
         return Futures.all(offsets)
@@ -125,6 +124,7 @@ final class Commits {
 
     private static CompletableFuture<Optional<KafkaOffset>> check(
             Call<OffsetCommitRequestData> call,
+            OutageCommit outage,
             String topic,
             OffsetCommitRequestPartition asked,
             OffsetCommitResponsePartition answer) {
@@ -137,7 +137,7 @@ final class Commits {
         return KafkaErrors.orElse(
                 call.caller()
                         .topic(topic, name.partition())
-                        .thenCompose(feed -> check(call, feed, name, asked.committedOffset(), metadata))
+                        .thenCompose(feed -> check(call, outage, feed, name, asked.committedOffset(), metadata))
                         .thenCompose(offset -> unlessItSkips(call, offset))
                         .thenApply(Optional::of),
                 why -> {
@@ -160,29 +160,26 @@ final class Commits {
                         : completedFuture(offset));
     }
 
-    /** One that the shards' leaders cannot be asked about is left unchecked. */
     private static CompletableFuture<KafkaOffset> check(
-            Call<?> call, Feed feed, TopicPartition name, long asked, String metadata) {
-        Function<Long, KafkaOffset> toStore =
-                offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity());
+            Call<?> call, OutageCommit outage, Feed feed, TopicPartition name, long asked, String metadata) {
         return call.caller()
                 .outages
                 .either(
                         feed,
                         name.partition(),
-                        () -> call.connection()
-                                .claims
-                                .toCommit(call, feed, name, asked)
-                                .thenApply(toStore),
-                        () -> asked < 0
-                                ? Outages.refusal()
-                                : completedFuture(toStore.apply(asked).withUncheckedAt(UNDATED)));
+                        () -> call.connection().claims.toCommit(call, feed, name, asked),
+                        () -> outage.requireReached(feed, name.partition(), asked))
+                .thenApply(
+                        offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()));
     }
 
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
     private static Errors refuse(Call<?> call, TopicPartition name, BraidException why) {
         if (why.code() == ErrorCode.CURSOR_EXPIRED) {
             return KafkaErrors.ofReading(why);
+        }
+        if (why.code() == ErrorCode.UNAVAILABLE) {
+            return Errors.COORDINATOR_LOAD_IN_PROGRESS; // Clients try again, and keep their coordinator.
         }
         if (why.code() != ErrorCode.CURSOR_FOREIGN) {
             return why.isRetryable() ? KafkaErrors.ofGroup(why) : KafkaErrors.ofTopic(why);
@@ -191,53 +188,14 @@ final class Commits {
         return Errors.OFFSET_OUT_OF_RANGE;
     }
 
-    /** Draws a line first if the commit needs one: for an unchecked offset, or as the beginning of a group without members. */
+    /** Draws a line first if the commit is the beginning of a group without members. */
     private static CompletableFuture<Errors> store(Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets) {
         return call.withGroup(
                 call.request().groupId(),
-                stored -> {
-                    List<KafkaOffset> known = offsets.stream()
-                            .map(offset -> stored.offsetIn(partitionOf(offset))
-                                    .filter(earlier ->
-                                            earlier.withUncheckedAt(UNDATED).equals(offset))
-                                    .orElse(offset))
-                            .toList();
-                    boolean needsLine = known.stream()
-                            .anyMatch(offset -> offset.uncheckedAt() == UNDATED
-                                    || (!isMember(call) && !stored.group.hasBegun(offset.feed())));
-                    if (!needsLine) {
-                        return store(call, known, null);
-                    }
-                    CompletableFuture<List<KafkaOffset>> asked = Futures.all(known.stream()
-                            .map(offset -> askSurvivors(call.caller(), offset))
-                            .toList());
-                    return call.caller()
-                            .client
-                            .call(new DrawLine())
-                            .thenCompose(line -> asked.thenCompose(all -> store(call, dated(all, line), line)));
-                },
+                stored -> isMember(call) || offsets.stream().allMatch(offset -> stored.group.hasBegun(offset.feed()))
+                        ? store(call, offsets, null)
+                        : call.caller().client.call(new DrawLine()).thenCompose(line -> store(call, offsets, line)),
                 error -> error);
-    }
-
-    /** An offset that the surviving replicas have reached exists. Any other is checked when the group resumes from it. */
-    private static CompletableFuture<KafkaOffset> askSurvivors(Caller caller, KafkaOffset offset) {
-        if (offset.uncheckedAt() != UNDATED) {
-            return completedFuture(offset);
-        }
-        return KafkaErrors.orElse(
-                caller.topic(offset.feed())
-                        .thenCompose(feed ->
-                                caller.client.call(new PeekHistory(feed.id(), offset.stream(), StampBarrier.NONE)))
-                        .thenApply(history -> offset.offset() <= history.endOffset()
-                                ? offset.withUncheckedAt(KafkaOffset.CHECKED)
-                                : offset),
-                silence -> offset);
-    }
-
-    private static List<KafkaOffset> dated(List<KafkaOffset> offsets, StampBarrier line) {
-        return offsets.stream()
-                .map(offset -> offset.uncheckedAt() == UNDATED ? offset.withUncheckedAt(line.millis()) : offset)
-                .toList();
     }
 
     private static CompletableFuture<Errors> store(
@@ -263,7 +221,7 @@ final class Commits {
                     if (traced.equals(offsets)) {
                         CompletableFuture<Void> written = stored.keep(offsets);
                         if (!isMember(call)) {
-                            stored.group.onCommitBy(StoppedReaders.consumerOf(call));
+                            stored.group.onOutsider(StoppedReaders.consumerOf(call));
                         }
                         if (line != null && !isMember(call)) {
                             stored.group.begin(
@@ -293,8 +251,7 @@ final class Commits {
         Claims claims = call.connection().claims;
         long origin =
                 claims.isOfADroppedFeed(name, offset.offset()) ? ~offset.identity() : claims.originOf(name, guess);
-        return new KafkaOffset(
-                offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin, offset.uncheckedAt());
+        return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
     }
 
     /** A member that is expelled forgets its positions, joins again, and is sent to the new feed's beginning. */
@@ -358,7 +315,32 @@ final class Commits {
                         !record.members().isEmpty(),
                         isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
-        return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
+        return Futures.all(topics)
+                .thenCombine(
+                        noteOutsider(call, record, last), (all, noted) -> new OffsetFetchResponseData().setTopics(all));
+    }
+
+    /** A consumer that assigns reads before its first commit, and {@link StoppedReaders} must know it by then. */
+    private static CompletableFuture<Void> noteOutsider(
+            Call<OffsetFetchRequestData> call, KafkaGroup record, Generation last) {
+        long consumer = StoppedReaders.consumerOf(call);
+        if (call.request().topics() == null
+                || !record.members().isEmpty()
+                || last.outsiders().isEmpty()
+                || last.outsiders().contains(consumer)) {
+            return completedFuture(null);
+        }
+        CompletableFuture<Void> noted = call.broker()
+                .coordinator
+                .find(call.broker(), call.caller(), call.request().groupId())
+                .thenCompose(stored -> {
+                    if (stored.exists() && stored.group.phase() == Group.Phase.EMPTY) {
+                        stored.group.onOutsider(consumer);
+                    }
+                    return stored.settle();
+                });
+        // Whoever may only look at the group, or has asked another node, still gets its answer.
+        return noted.exceptionally(refused -> null);
     }
 
     private static CompletableFuture<OffsetFetchResponseTopic> refuseIfGone(
@@ -449,11 +431,10 @@ final class Commits {
                                                         || (isGuarded
                                                                 && found.get(i).offset() != NO_OFFSET)))
                                         .filter(i -> !stored.containsKey(partitions.get(i)))
-                                        .mapToObj(i -> new KafkaOffset(
+                                        .mapToObj(i -> KafkaOffset.start(
                                                 topic,
                                                 partitions.get(i),
                                                 found.get(i).offset(),
-                                                "",
                                                 feed.identity()))
                                         .toList();
                                 return keepStarts(call, firsts)

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  *
  * @param beginnings one for each topic that this generation or an earlier one was assigned
  * @param droppedBits see {@link DroppedTopics}
- * @param outsiders the last consumers that began to commit without being members, as {@link StoppedReaders} knows them
+ * @param outsiders the last consumers that began to use it without being members, as {@link StoppedReaders} knows them
  */
 record Generation(
         int number,
@@ -81,6 +81,13 @@ record Generation(
         return state.length() == 0
                 ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY, List.of())
                 : Records.decode(Generation.class, state);
+    }
+
+    /** Returns what a group's record says of its topics. One without a protocol has never had a member. */
+    static List<Long> givenAt(String protocolType, Collection<Beginning> beginnings) {
+        return beginnings.stream()
+                .map(each -> protocolType.isEmpty() ? 0 : Math.max(each.millis, each.lastJoinMillis))
+                .toList();
     }
 
     /** Returns the millisecond of the earliest join that the group knows of, whichever member's it was. */

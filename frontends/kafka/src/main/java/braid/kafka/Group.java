@@ -155,6 +155,10 @@ final class Group {
         return List.copyOf(beginnings.keySet());
     }
 
+    List<Long> givenAt() {
+        return Generation.givenAt(protocolType, beginnings.values());
+    }
+
     boolean hasBegun(String topic) {
         return beginnings.containsKey(topic);
     }
@@ -165,8 +169,8 @@ final class Group {
         saveThen(() -> {});
     }
 
-    /** Notes a consumer that commits and is no member. */
-    void onCommitBy(long outsider) {
+    /** Notes a consumer that uses the group and is no member. */
+    void onOutsider(long outsider) {
         if (!outsiders.contains(outsider)) {
             if (outsiders.size() == MAX_OUTSIDERS) {
                 outsiders.remove(0);
@@ -312,7 +316,7 @@ final class Group {
 
     private Errors identify(String id, @Nullable String instance) {
         Member holder = instance == null ? null : withInstance(instance);
-        if (holder != null && !holder.id().equals(id)) {
+        if (holder != null && !holder.id().equals(id) && !holder.isOlderThan(id)) {
             return Errors.FENCED_INSTANCE_ID;
         }
         return members.containsKey(id) ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;

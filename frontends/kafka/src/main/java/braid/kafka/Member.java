@@ -1,10 +1,13 @@
 package braid.kafka;
 
 import braid.host.Loop;
+import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -52,6 +55,8 @@ final class Member {
         }
     }
 
+    private static final Pattern ID_DATE = Pattern.compile("@(\\d{1,18})$");
+
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
 
@@ -81,6 +86,17 @@ final class Member {
 
     static SyncGroupResponseData syncRefusal(Errors why) {
         return new SyncGroupResponseData().setErrorCode(why.code());
+    }
+
+    /** A static member's id says when it was given, since the group's record may not have come that far. */
+    static String datedId(String id, StampBarrier line) {
+        return id + "@" + line.millis();
+    }
+
+    /** Returns whether another id of its instance was given after its own. */
+    boolean isOlderThan(String otherId) {
+        Matcher date = ID_DATE.matcher(otherId);
+        return date.find() && Long.parseLong(date.group(1)) > joined.millis();
     }
 
     String id() {

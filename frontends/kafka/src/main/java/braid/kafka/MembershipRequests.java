@@ -80,8 +80,8 @@ final class MembershipRequests {
         List<Protocol> protocols = request.protocols().stream()
                 .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
                 .toList();
-        Profile profile = new Profile(
-                id,
+        Function<StampBarrier, Profile> profileAt = drawn -> new Profile(
+                hasId || request.groupInstanceId() == null ? id : Member.datedId(id, drawn),
                 request.groupInstanceId(),
                 call.head().clientId(),
                 call.connection().host(),
@@ -99,7 +99,7 @@ final class MembershipRequests {
                 ticket.thenCompose(going -> line)
                         .thenCompose(drawn -> call.withGroup(
                                 request.groupId(),
-                                stored -> stored.join(profile, request.protocolType(), drawn, isNew),
+                                stored -> stored.join(profileAt.apply(drawn), request.protocolType(), drawn, isNew),
                                 refuse)),
                 why -> {
                     if (!why.isRetryable()) {

@@ -64,6 +64,9 @@ final class Seeks {
     private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
             Call<?> call, Feed feed, int stream, long which) {
         long reader = which == EARLIEST_TIMESTAMP && SkipGuard.isNeededFor(call) ? SkipGuard.readerOf(call) : 0;
+        if (reader != 0) {
+            call.broker().context.interruptDeliveries(call.client(), feed, stream);
+        }
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {

@@ -113,7 +113,15 @@ final class SkipGuard {
                                                 readerOf(call),
                                                 Position.endOf(joined.stampBefore())))
                                         .thenApply(first -> requireNotBefore(first, stored.offset())),
-                                Outages::refusal));
+                                () -> requireDelivered(call, feed, stored)));
+    }
+
+    /** A client that has been sent every record from its stored offset on has skipped none. */
+    private static CompletableFuture<Long> requireDelivered(Call<?> call, Feed feed, KafkaOffset stored) {
+        return call.delivered(feed, stored.stream())
+                .thenCompose(sent -> sent.from() <= stored.offset() && stored.offset() < sent.to()
+                        ? completedFuture(stored.offset())
+                        : Outages.refusal());
     }
 
     private static long requireNotBefore(Offset first, long offset) {

@@ -234,6 +234,6 @@ record StartOffsets(
     }
 
     private boolean hasProgressHere() {
-        return committed.values().stream().anyMatch(other -> other.offset() > 0);
+        return committed.values().stream().anyMatch(KafkaOffset::isProgress);
     }
 }

@@ -64,7 +64,8 @@ final class StopCheck {
                                     begun,
                                     false,
                                     0,
-                                    !record.hasProgress());
+                                    !record.hasProgress(),
+                                    Generation.givenAt(state.protocolType(), state.beginnings()));
                             return caller.client.call(new WriteKafkaGroup(group, doubted, ticket, true));
                         }));
     }

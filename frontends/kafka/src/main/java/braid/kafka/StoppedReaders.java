@@ -50,8 +50,7 @@ final class StoppedReaders {
 
     /** Passes a fetch's claim on, or asks the consumer to try again. Only an offset before a gap is checked. */
     CompletableFuture<Claim> admit(Call<?> call, Claim claim, long offset) {
-        List<Long> bases = claim.numbering().bases();
-        if (bases.isEmpty() || offset >= bases.get(bases.size() - 1)) {
+        if (!claim.hasGapAfter(offset)) {
             return completedFuture(claim);
         }
         long consumer = consumerOf(call);

@@ -273,7 +273,8 @@ final class StoredGroup {
                 group.begun(),
                 false,
                 0,
-                group.wasDoubted() && offsets.values().stream().allMatch(each -> each.offset() <= 0));
+                group.wasDoubted() && offsets.values().stream().noneMatch(KafkaOffset::isProgress),
+                group.givenAt());
     }
 
     private long bytes() {

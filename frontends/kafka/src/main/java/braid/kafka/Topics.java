@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Says which topics there are, and who serves their partitions. */
 final class Topics {
@@ -32,7 +33,29 @@ final class Topics {
         return feed.layouts().get(0).streams();
     }
 
+    /**
+     * If the node cannot say, the connection is closed, so that the client asks another. But librdkafka gives a request up after a few of those,
+     * and its consumer then waits for minutes before it joins its group. So it is told to ask again.
+     */
     static CompletableFuture<MetadataResponseData> metadata(Call<MetadataRequestData> call) {
+        List<MetadataRequestTopic> asked = call.request().topics();
+        return KafkaErrors.orElse(describeCluster(call), why -> {
+            if (!why.isRetryable() || !call.isFromLibrdkafka() || asked == null || asked.isEmpty()) {
+                throw why;
+            }
+            MetadataResponseData reply = new MetadataResponseData();
+            asked.stream()
+                    .map(MetadataRequestTopic::name)
+                    .distinct()
+                    .forEach(name -> reply.topics()
+                            .add(new MetadataResponseTopic()
+                                    .setName(name)
+                                    .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())));
+            return reply;
+        });
+    }
+
+    private static CompletableFuture<MetadataResponseData> describeCluster(Call<MetadataRequestData> call) {
         return call.caller().client.call(new FindBrokers(call.client())).thenCompose(brokers -> {
             MetadataResponseData reply = new MetadataResponseData()
                     .setClusterId(Long.toHexString(brokers.cluster()))

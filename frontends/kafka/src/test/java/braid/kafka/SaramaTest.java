@@ -76,6 +76,18 @@ class SaramaTest {
         assertThat(read("again")).containsExactly("0", "last");
     }
 
+    @Test
+    void groupWithDefaultSettingsCommits() throws Exception {
+        cluster.createTable("mail", 1);
+        commit("mail", 0);
+        cluster.write("mail", 0, 1);
+        cluster.braid.await(cluster.braid.writer().put("mail", "k", "last"));
+        assertThat(read("mail")).containsExactly("0", "last");
+
+        cluster.braid.await(cluster.braid.writer().put("mail", "k", "last"));
+        assertThat(read("mail")).containsExactly("last");
+    }
+
     private void setRetention(Duration retention) {
         var admin = cluster.braid.admin();
         cluster.braid.await(admin.previewSettings(retention, null, null).thenCompose(admin::changeSettings));

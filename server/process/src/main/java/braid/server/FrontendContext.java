@@ -7,16 +7,20 @@ import braid.host.Network;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
+import braid.model.Feed;
 import braid.node.Node;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.shard.Confirmations;
+import braid.topic.Deliveries;
+import braid.topic.Deliveries.Recipient;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What one loop of a {@link Frontend} is handed. */
@@ -136,6 +140,16 @@ public final class FrontendContext {
     public CompletableFuture<Boolean> mustPlainWriteWait(long client, long waitedMicros, long ticket) {
         return atNode(() -> shared.node.reach().producers().mustWait(client, waitedMicros, ticket))
                 .whenCompleteAsync((waits, failure) -> {}, loop);
+    }
+
+    /** See {@link Deliveries#add}. */
+    public void addDelivery(long client, Feed feed, int stream, long from, long to, BooleanSupplier isConnected) {
+        shared.node.deliveries().add(new Recipient(client, feed.identity(), stream), from, to, isConnected);
+    }
+
+    /** See {@link Deliveries#interrupt}. */
+    public void interruptDeliveries(long client, Feed feed, int stream) {
+        shared.node.deliveries().interrupt(new Recipient(client, feed.identity(), stream));
     }
 
     /** Returns whether the node has just stood still, so that its clients may have left unnoticed. */

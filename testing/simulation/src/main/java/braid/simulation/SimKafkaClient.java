@@ -57,6 +57,7 @@ final class SimKafkaClient {
     private final Map<String, Wire> wires = new LinkedHashMap<>();
     private final List<String> silent = new ArrayList<>();
     private int correlation;
+    private long timeoutMicros = REQUEST_TIMEOUT_MICROS;
     private String software = "";
     private boolean avoidsDeadNodes;
 
@@ -68,6 +69,12 @@ final class SimKafkaClient {
     /** Has each new connection begin with the name of the client's software. */
     void introduceAs(String name) {
         software = name;
+    }
+
+    /** Has it wait for answers as long as real clients do. */
+    SimKafkaClient patiently() {
+        timeoutMicros = 30_000_000;
+        return this;
     }
 
     /** Has it know at once which machines are off, as metadata would tell it. */
@@ -165,7 +172,7 @@ final class SimKafkaClient {
                     RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
             ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
             socket.send(Bytes.of(frame.putInt(body.remaining()).put(body).array()));
-            Loop.Timer timeout = host.loop().schedule(REQUEST_TIMEOUT_MICROS, this::onTimeout);
+            Loop.Timer timeout = host.loop().schedule(timeoutMicros, this::onTimeout);
             unanswered.add(new Call(header, new CompletableFuture<>(), timeout));
             return unanswered.getLast().answer;
         }

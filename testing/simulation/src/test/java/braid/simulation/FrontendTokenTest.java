@@ -17,7 +17,9 @@ import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,8 +32,11 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,7 +78,16 @@ final class FrontendTokenTest {
         Matcher file = Pattern.compile("accept-tokens-\\w+")
                 .matcher(world.await(admin.admin().status()).problems().toString());
         assertThat(file.find()).isTrue();
+        consumer.introduceAs("librdkafka");
         logIn(first);
+
+        // After a few closed connections librdkafka would give this up, and wait for minutes before it joins.
+        var topics = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("orders")));
+        var described = world.await(
+                consumer.patiently().call(SimNode.kafkaAddressOf(0), topics, 4, MetadataResponseData.class));
+        assertThat(described.topics().find("orders").errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(described.brokers()).isEmpty();
 
         var find = new FindCoordinatorRequestData().setKey("group");
         var answer = consumer.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class);
@@ -129,6 +143,27 @@ final class FrontendTokenTest {
         assertThat(Errors.forCode(fetch("wages").errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         world.runFor(Duration.ofSeconds(1));
         assertThat(logIn(secret).errorMessage()).contains("revoked");
+    }
+
+    /** librdkafka gives up its queued requests if a handshake is broken off. */
+    @Test
+    void aNodeInTroubleHangsUpOnlyAfterTheHandshake() {
+        world.host("node1").kill();
+        world.host("node2").kill();
+        world.runFor(Duration.ofSeconds(5));
+        List<String> events = new ArrayList<>();
+        SimSocket socket = SimSocket.dial(
+                consumer.host, SimNode.kafkaAddressOf(0), bytes -> events.add("answered"), why -> events.add("closed"));
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(events).isEmpty();
+
+        socket.send(Bytes.of(ByteBuffer.allocate(14)
+                .putInt(10)
+                .putShort(ApiKeys.API_VERSIONS.id)
+                .array()));
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(events).containsExactly("closed");
     }
 
     private SaslAuthenticateResponseData logIn(String token) {

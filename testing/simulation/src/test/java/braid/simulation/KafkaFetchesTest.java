@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,6 +70,21 @@ final class KafkaFetchesTest extends Story {
                     .count();
         }
         assertThat(ends).isGreaterThanOrEqualTo(2 * (PARTITIONS - 1));
+    }
+
+    @Test
+    void lateRefusalOfOneOffsetIsNotGivenToAnother() {
+        begin();
+        write(200);
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof ClaimOffset ? 1_000_000 : 0));
+        offsets[0] = 1_000;
+        fetch();
+        network.intercept((from, to, envelope, wire) -> wire.accept(envelope, 0));
+        pass(2);
+
+        offsets[0] = 0;
+        assertThat(FetchResponse.recordsSize(fetch().get(0))).isPositive();
     }
 
     private void begin() {

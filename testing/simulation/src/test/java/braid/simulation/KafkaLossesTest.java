@@ -11,13 +11,22 @@ import braid.simulation.check.KafkaGroupLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -112,6 +121,47 @@ final class KafkaLossesTest extends Story {
         cluster.history.settle(readToEnd(reader()).readingOf(View.WHOLE_FEED), 0);
     }
 
+    @Test
+    void consumerThatAssignsAndHasNotCommittedYetGetsNoNewerRecordUntilItsGroupIsResumed() {
+        start(6, 2, 20, 1);
+        assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.NONE);
+        var successor = new SimKafkaClient(cluster, cluster.newHost("successor"));
+        var topic = new OffsetFetchRequestTopic().setName(changes.name()).setPartitionIndexes(List.of(0));
+        var ask = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic));
+        world.await(successor.call(coordinatorFor(successor), ask, 7, OffsetFetchResponseData.class));
+        survivor = followerOf(RECOVERED);
+        stopTheMajority();
+        recover();
+        put();
+
+        assertThat(fetch(successor, survivor, 0)).noneMatch(KafkaLossesTest::hasRecords);
+        world.await(cluster.operator.groups().resume(GROUP));
+        await(() -> hasRecords(fetch(successor, survivor, 0).get(0)));
+    }
+
+    /** No group knows the consumer. The partition in which it has read a lost record is the slower to answer. */
+    @Test
+    void errorOfOnePartitionComesBeforeTheNewerRecordsOfAnother() {
+        start(3, 2, 20, 2);
+        restore(backUp(), Duration.ZERO);
+        writer = new SimWriter(cluster);
+        save(2, this::keyOfStream);
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof ClaimOffset claim && claim.stream() == 1) {
+                world.schedule(700_000, () -> wire.accept(envelope, 0));
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        var consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+
+        List<PartitionData> first = fetch(consumer, node(0), 0, 1);
+        assertThat(first).noneMatch(KafkaLossesTest::hasRecords);
+        assertThat(first.get(1).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        network.intercept(null);
+        assertThat(fetch(consumer, node(0), 0, 1).get(0)).matches(KafkaLossesTest::hasRecords);
+    }
+
     /** Spark plans a batch of limited size by adding to the offset that it has reached. */
     @ExpectedToFail
     void anOffsetThatIsCountedIntoTheGapOfARecoveryThatLostNothingCanBeRead() {
@@ -162,17 +212,40 @@ final class KafkaLossesTest extends Story {
 
     private Errors commitFromOutside(String topic) {
         var kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
-        var find = new FindCoordinatorRequestData().setKey(GROUP);
-        int coordinator = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 2, FindCoordinatorResponseData.class))
-                .nodeId();
         var request = new OffsetCommitRequestData()
                 .setGroupId(GROUP)
                 .setTopics(List.of(new OffsetCommitRequestTopic()
                         .setName(topic)
                         .setPartitions(List.of(new OffsetCommitRequestPartition()))));
-        var reply = world.await(
-                kafka.call(SimNode.kafkaAddressOf(coordinator), request, 8, OffsetCommitResponseData.class));
+        var reply = world.await(kafka.call(coordinatorFor(kafka), request, 8, OffsetCommitResponseData.class));
         return Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode());
+    }
+
+    private String coordinatorFor(SimKafkaClient kafka) {
+        var find = new FindCoordinatorRequestData().setKey(GROUP);
+        return SimNode.kafkaAddressOf(
+                world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 2, FindCoordinatorResponseData.class))
+                        .nodeId());
+    }
+
+    private List<PartitionData> fetch(SimKafkaClient consumer, SimNode node, long... offsets) {
+        List<FetchPartition> asked = IntStream.range(0, offsets.length)
+                .mapToObj(i -> new FetchPartition()
+                        .setPartition(i)
+                        .setFetchOffset(offsets[i])
+                        .setPartitionMaxBytes(1 << 20))
+                .toList();
+        var request = new FetchRequestData()
+                .setMaxWaitMs(2_000)
+                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(asked)));
+        return world.await(consumer.call(SimNode.kafkaAddressOf(node.id()), request, 12, FetchResponseData.class))
+                .responses()
+                .get(0)
+                .partitions();
+    }
+
+    private static boolean hasRecords(PartitionData answer) {
+        return FetchResponse.recordsSize(answer) > 0;
     }
 
     private void startReading(Client client) {

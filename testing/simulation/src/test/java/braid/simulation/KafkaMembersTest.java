@@ -68,6 +68,45 @@ final class KafkaMembersTest extends Story {
         assertThat(workers()).hasSize(1);
     }
 
+    /** The rebalance that gave it its new id was not finished, so the next coordinator reads the old one. */
+    @Test
+    void aRestartedStaticMemberFencesItsOldSelfAndNotTheOtherWayRound() {
+        JoinGroupResponseData old = joinAsStatic("first");
+        assertThat(syncAsStatic(old)).isEqualTo(Errors.NONE);
+        JoinGroupResponseData restarted = joinAsStatic("second");
+        node(coordinator).host.kill();
+        node(coordinator).restart();
+        awaitHealth();
+        await(() -> heartbeat() != Errors.NOT_COORDINATOR);
+
+        assertThat(syncAsStatic(restarted)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(syncAsStatic(joinAsStatic("second"))).isEqualTo(Errors.NONE);
+        assertThat(syncAsStatic(old)).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    }
+
+    private JoinGroupResponseData joinAsStatic(String protocol) {
+        await(() -> !workers().contains(joined.memberId()));
+        var join = new JoinGroupRequestData()
+                .setGroupId(GROUP)
+                .setGroupInstanceId("static")
+                .setProtocolType("any")
+                .setSessionTimeoutMs(10 * SESSION_MILLIS)
+                .setRebalanceTimeoutMs(SESSION_MILLIS);
+        join.protocols().add(new JoinGroupRequestProtocol().setName(protocol));
+        return world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 5, JoinGroupResponseData.class));
+    }
+
+    private Errors syncAsStatic(JoinGroupResponseData member) {
+        var sync = new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setGroupInstanceId("static")
+                .setMemberId(member.memberId())
+                .setGenerationId(member.generationId());
+        return Errors.forCode(
+                world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), sync, 3, SyncGroupResponseData.class))
+                        .errorCode());
+    }
+
     private Errors heartbeat() {
         var beat = new HeartbeatRequestData()
                 .setGroupId(GROUP)

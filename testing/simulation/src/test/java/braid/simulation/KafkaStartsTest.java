@@ -12,7 +12,9 @@ import braid.model.Table;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
@@ -28,6 +30,10 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -35,11 +41,14 @@ import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProt
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -179,9 +188,9 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(1L, 0L);
     }
 
-    /** The partition has two records. An offset beyond them is found out later, though the partition has grown past it. */
+    /** The partition has two records. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 4})
+    @ValueSource(longs = {1, 2})
     void commitIsStoredThoughOnePartitionHasNoMajority(long offset) {
         start(6, SHARDS, 20, 2);
         connect();
@@ -193,15 +202,49 @@ final class KafkaStartsTest extends Story {
         long before = world.nowMicros();
         commit(TOPIC, "", 2, offset);
         assertThat(world.nowMicros() - before).isLessThan(500_000);
-        if (offset <= 2) {
-            assertThat(starts(TOPIC)).containsExactly(2L, offset);
-        } else {
-            assertMustAskAgain();
-        }
+        assertThat(starts(TOPIC)).containsExactly(2L, offset);
         resume();
 
         save(5, i -> keyOfStream(1));
-        assertThat(starts(TOPIC)).containsExactly(2L, Math.min(offset, 2));
+        assertThat(starts(TOPIC)).containsExactly(2L, offset);
+    }
+
+    /** A survivor may lack the last records too. The member is a guarded one, and its start is stored. */
+    @Test
+    void memberCommitsWhatItHasFetchedThoughNoReplicaIsLeft() {
+        fetchFiveAndLoseAllReplicas(() -> {});
+
+        assertThat(tryCommit(TOPIC, "", 0, 6)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        commit(TOPIC, "", 0, 5);
+        assertThat(starts(TOPIC)).containsExactly(0L, 5L);
+        resume();
+    }
+
+    /** It may have moved on to the beginning that it was told, past expired records. */
+    @Test
+    void guardedMemberThatHasAskedForTheBeginningSinceMustWait() {
+        var beginning = new ListOffsetsPartition().setPartitionIndex(1).setTimestamp(-2);
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(beginning))));
+        fetchFiveAndLoseAllReplicas(
+                () -> world.await(kafka.call(neighbour(), request, 5, ListOffsetsResponseData.class)));
+
+        assertThat(tryCommit(TOPIC, "", 0, 5)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        resume();
+        commit(TOPIC, "", 0, 5);
+    }
+
+    @Test
+    void storedOffsetCanBeCommittedAgainThoughNoReplicaIsLeft() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        commit(TOPIC, "", 1, 2);
+        kafka.close();
+        loseSecondPartition(3);
+
+        commit(TOPIC, "", 2, 2);
+        resume();
     }
 
     @ParameterizedTest
@@ -210,9 +253,8 @@ final class KafkaStartsTest extends Story {
         start(6, SHARDS, 20, 2);
         connect();
         save(4, i -> keyOfStream(i % 2));
-        join();
         stallSecondPartition();
-        commit(TOPIC, "", 2, 4);
+        storeUnchecked(2, 4);
         resume();
         (allClocks ? cluster.nodes : List.of(coordinator)).forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
         pass(3);
@@ -228,8 +270,8 @@ final class KafkaStartsTest extends Story {
         connect();
         save(4, i -> keyOfStream(i % 2));
         List<KafkaOffset> offsets = List.of(
-                new KafkaOffset(TOPIC, 0, 2, "", changes.identity(), 0),
-                new KafkaOffset(TOPIC, 1, 4, "", changes.identity(), 0));
+                new KafkaOffset(TOPIC, 0, 2, "", changes.identity(), 0, false),
+                new KafkaOffset(TOPIC, 1, 4, "", changes.identity(), 0, false));
         var ticket = world.await(cluster.operator.call(new GetGroupTicket(group)));
         world.await(cluster.operator.call(
                 new WriteKafkaGroup(group, new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket)));
@@ -259,7 +301,7 @@ final class KafkaStartsTest extends Story {
         connect();
         save(4, i -> keyOfStream(i % 2));
         stallSecondPartition();
-        commit(TOPIC, "", 2, 4);
+        storeUnchecked(2, 4);
         resume();
         save(10, i -> keyOfStream(i % 2));
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
@@ -270,18 +312,49 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
     }
 
-    @ExpectedToFail
+    @Test
     void aCommitBeyondTheEndSkipsNothingThoughTheClocksOfItsShardAreBehind() {
         start(6, SHARDS, 20, 2);
         connect();
         save(4, i -> keyOfStream(i % 2));
         stallSecondPartition();
         cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-5)));
-        commit(TOPIC, "", 2, 4);
+        assertThat(tryCommit(TOPIC, "", 2, 4)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         resume();
         save(5, i -> keyOfStream(1));
 
-        assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).containsExactly(2L, 2L);
+        assertThat(starts(TOPIC)).containsExactly(2L, 0L);
+    }
+
+    @Test
+    void startThatIsStoredInAnEmptiedPartitionIsNoProgress() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        connect();
+        save(keyOfStream(0));
+        pass(45);
+        save(keyOfStream(1));
+        join();
+        assertThat(starts(TOPIC)).containsExactly(1L, NO_OFFSET);
+
+        join();
+        assertThat(starts(TOPIC)).containsExactly(1L, NO_OFFSET);
+    }
+
+    @Test
+    void partitionWithoutACommitLagsByWhatCameSinceTheGroupGotIt() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        join();
+        commit(TOPIC, "", 1);
+        List<Lag> whileQuiet = lags();
+        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
+
+        save(3, i -> keyOfStream(1));
+        assertThat(lags()).extracting(Lag::changes).containsExactly(0L, 3L);
+        assertThat(whileQuiet).containsExactly(Lag.NONE, Lag.NONE);
+        pass(45);
+        assertThat(lags().get(1).problem()).contains("retention");
     }
 
     @Test
@@ -301,8 +374,8 @@ final class KafkaStartsTest extends Story {
         connect();
         save(2, this::keyOfStream);
         var offsets = List.of(
-                new KafkaOffset(TOPIC, 0, 1, "", changes.identity(), 0),
-                new KafkaOffset(TOPIC, 1, -1, "", changes.identity(), 0));
+                new KafkaOffset(TOPIC, 0, 1, "", changes.identity(), 0, false),
+                new KafkaOffset(TOPIC, 1, -1, "", changes.identity(), 0, false));
         var record = new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
         world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
 
@@ -525,12 +598,42 @@ final class KafkaStartsTest extends Story {
                         .nodeId());
     }
 
+    private void fetchFiveAndLoseAllReplicas(Runnable meanwhile) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        kafka.patiently();
+        join();
+        assertThat(starts(TOPIC)).containsExactly(0L, 0L);
+        save(5, i -> keyOfStream(1));
+        var second = new FetchPartition().setPartition(1).setPartitionMaxBytes(1 << 20);
+        var request = new FetchRequestData()
+                .setMaxWaitMs(2_000)
+                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(second))));
+        world.await(kafka.call(neighbour(), request, 12, FetchResponseData.class));
+        meanwhile.run();
+        loseSecondPartition(3);
+    }
+
+    /** Returns the address of a node that stays up, and is not the coordinator. */
+    private String neighbour() {
+        return cluster.replicasOf(0).stream()
+                .filter(node -> node != coordinator)
+                .map(node -> SimNode.kafkaAddressOf(node.id()))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private void stallSecondPartition() {
+        loseSecondPartition(2);
+    }
+
+    private void loseSecondPartition(int replicas) {
         pass(1);
         lost = cluster.replicasOf(1).stream()
                 .filter(node -> node != coordinator)
-                .limit(2)
+                .limit(replicas)
                 .toList();
+        assertThat(lost).hasSize(replicas);
         lost.forEach(node -> node.host.crash());
         pass(3);
     }
@@ -576,6 +679,10 @@ final class KafkaStartsTest extends Story {
 
     /** Commits in the first so many partitions. */
     private void commit(String topic, String metadata, long... offsets) {
+        assertThat(tryCommit(topic, metadata, offsets)).containsOnly(Errors.NONE);
+    }
+
+    private List<Errors> tryCommit(String topic, String metadata, long... offsets) {
         List<OffsetCommitRequestPartition> partitions = IntStream.range(0, offsets.length)
                 .mapToObj(partition -> new OffsetCommitRequestPartition()
                         .setPartitionIndex(partition)
@@ -587,12 +694,9 @@ final class KafkaStartsTest extends Story {
                 .setMemberId(member)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
-        assertThat(call(request, 8, OffsetCommitResponseData.class)
-                        .topics()
-                        .get(0)
-                        .partitions())
-                .extracting(OffsetCommitResponsePartition::errorCode)
-                .containsOnly(Errors.NONE.code());
+        return call(request, 8, OffsetCommitResponseData.class).topics().get(0).partitions().stream()
+                .map(answer -> Errors.forCode(answer.errorCode()))
+                .toList();
     }
 
     private OffsetFetchResponseData fetch(String topic) {
@@ -614,10 +718,16 @@ final class KafkaStartsTest extends Story {
     /** Commits as release 0.3.0 did. */
     private void storeUnchecked(long first, long second) {
         List<KafkaOffset> offsets = List.of(
-                new KafkaOffset(TOPIC, 0, first, "", changes.identity(), 0),
-                new KafkaOffset(TOPIC, 1, second, "", changes.identity(), 0));
+                new KafkaOffset(TOPIC, 0, first, "", changes.identity(), 0, false),
+                new KafkaOffset(TOPIC, 1, second, "", changes.identity(), 0, false));
         var record = new KafkaGroup(stored().revision(), List.of(), offsets, Bytes.EMPTY);
         world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
+    }
+
+    private List<Lag> lags() {
+        return world.await(cluster.operator.groups().show(group)).streams().stream()
+                .map(StreamStatus::lag)
+                .toList();
     }
 
     private KafkaGroup stored() {

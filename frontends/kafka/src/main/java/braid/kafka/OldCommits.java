@@ -1,0 +1,34 @@
+package braid.kafka;
+
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Readable;
+
+/** Reads version 1 of OffsetCommit, which Kafka's classes have dropped. Old sarama sends it, and tells its program of no failure. */
+final class OldCommits {
+    static final int VERSION = 1;
+
+    private OldCommits() {}
+
+    static void read(Readable body, OffsetCommitRequestData into) {
+        into.setGroupId(readString(body))
+                .setGenerationIdOrMemberEpoch(body.readInt())
+                .setMemberId(readString(body));
+        for (int topics = body.readInt(); topics > 0; topics--) {
+            var topic = new OffsetCommitRequestTopic().setName(readString(body));
+            into.topics().add(topic);
+            for (int partitions = body.readInt(); partitions > 0; partitions--) {
+                var partition = new OffsetCommitRequestPartition()
+                        .setPartitionIndex(body.readInt())
+                        .setCommittedOffset(body.readLong());
+                body.readLong(); // The time from which Kafka counted the offset's retention.
+                topic.partitions().add(partition.setCommittedMetadata(readString(body)));
+            }
+        }
+    }
+
+    private static String readString(Readable body) {
+        return body.readString(Math.max(0, body.readShort()));
+    }
+}
