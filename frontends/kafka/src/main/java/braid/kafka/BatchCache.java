@@ -37,6 +37,7 @@ final class BatchCache {
     final Loop loop;
     final Encoder encoder = new Encoder();
     final ReadAheads readAheads;
+    final SlowOpenings slowOpenings;
 
     /** Where all fillers expand their pages. A reader's own buffer would keep the size of its largest page. */
     final PageReader pages = new PageReader();
@@ -58,6 +59,7 @@ final class BatchCache {
         this.loop = broker.loop;
         this.budget = broker.budget;
         this.readAheads = new ReadAheads(loop, budget.limit());
+        this.slowOpenings = new SlowOpenings(loop);
     }
 
     Partition partition(Claim claim) {

@@ -136,6 +136,11 @@ final class CacheFiller {
         return Math.max(position, openedFor);
     }
 
+    /** Returns the stamp from which its queue goes on, or the highest if that is empty. */
+    long stamp() {
+        return queue.isEmpty() ? Long.MAX_VALUE : queue.element().after().stamp();
+    }
+
     /** A failure says nothing about later positions: they may be kept though this one has expired. */
     boolean isComingTo(long wanted) {
         return wanted >= position() && wanted <= position() + (failure == null ? NEAR_CHANGES : 0);
@@ -232,6 +237,7 @@ final class CacheFiller {
     /** Takes about one batch's worth of pages from the queue. */
     private void encode() {
         Chunk cached = partition.chunkAfter(position);
+        long firstStamp = Stamps.NONE;
         for (long bytes = 0; bytes < CHUNK_BYTES && !queue.isEmpty(); ) {
             Batch batch = queue.remove();
             bytes += sizeOf(batch);
@@ -240,21 +246,22 @@ final class CacheFiller {
                 cached = cached != null && cached.end() == position ? partition.chunkAfter(position) : cached;
                 boolean skips = position < openedFor || (cached != null && cached.start() <= position);
                 if (skips || encoder.size() >= CHUNK_BYTES || partition.numbering.beginsEra(position)) {
-                    endChunk();
+                    endChunk(firstStamp);
                 }
                 if (!skips) {
+                    firstStamp = encoder.count() == 0 ? scan.stamp() : firstStamp;
                     encoder.add(scan);
                 }
             }
         }
-        endChunk();
+        endChunk(firstStamp);
     }
 
-    private void endChunk() {
+    private void endChunk(long firstStamp) {
         if (encoder.count() > 0) {
             long start = position - encoder.count();
             var bytes = encoder.finish(partition.numbering.offsetAfter(start), partition.cache.broker.allocator);
-            partition.add(new Chunk(start, position, bytes, loop.nowMicros()));
+            partition.add(new Chunk(start, position, firstStamp, bytes, loop.nowMicros()));
         }
     }
 

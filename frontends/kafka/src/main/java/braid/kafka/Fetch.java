@@ -5,6 +5,7 @@ import braid.kafka.Claims.Claim;
 import braid.link.RequestBoundary;
 import braid.model.BraidException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link FetchPosition}), and for
  * the records of partitions that are only being opened. Those would otherwise lose to the same neighbour every time.
+ * It is held longer for {@link SlowOpenings}.
  */
 final class Fetch {
     private static final int MAX_REPLY_BYTES = 8 << 20;
@@ -34,6 +36,9 @@ final class Fetch {
 
     private static final long HOLD_FOR_END_MICROS = 100_000;
     private static final long HOLD_FOR_OPENING_MICROS = 1_000_000;
+
+    /** Well below the 30 s after which stock clients give up a request, and with it the other partitions. */
+    private static final long HOLD_FOR_SLOW_MICROS = 8_000_000;
 
     private static final class Item {
         final TopicPartition name;
@@ -55,6 +60,11 @@ final class Fetch {
         /** Whether the answer is held for this partition's claim or its watermarks. */
         boolean awaitsEnd;
 
+        CompletableFuture<?> claiming = CompletableFuture.completedFuture(null);
+        boolean isSlow;
+        long lastTurn;
+        long nextStamp;
+
         Item(TopicPartition name, FetchPartition asked) {
             this.name = name;
             this.asked = asked;
@@ -62,6 +72,10 @@ final class Fetch {
         }
 
         boolean isOpening() {
+            return (isSlow && !claiming.isDone()) || awaitsRecords();
+        }
+
+        boolean awaitsRecords() {
             return partition != null
                     && place != null
                     && place.isNew()
@@ -73,6 +87,7 @@ final class Fetch {
     }
 
     private final Call<FetchRequestData> call;
+    private final long client;
     private final List<Item> items = new ArrayList<>();
     private final FetchResponseData reply = new FetchResponseData();
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
@@ -85,6 +100,7 @@ final class Fetch {
 
     private Fetch(Call<FetchRequestData> call) {
         this.call = call;
+        this.client = call.client();
     }
 
     static CompletableFuture<FetchResponseData> start(Call<FetchRequestData> call) {
@@ -97,6 +113,7 @@ final class Fetch {
                 answers.partitions().add(fetch.add(new TopicPartition(topic.topic(), asked.partition()), asked));
             }
         }
+        fetch.sortByTurn();
         fetch.attempt();
         if (!fetch.done.isDone() && !fetch.held) {
             fetch.park();
@@ -141,9 +158,11 @@ final class Fetch {
         Item item = new Item(name, asked);
         items.add(item);
         item.awaitsEnd = !call.connection().claims.isAsking(name); // One that an earlier fetch awaited in vain is slow.
+        item.isSlow = call.broker().cache.slowOpenings.take(client, name);
+        item.lastTurn = call.connection().fetchTurns.lastTurnOf(name);
         RequestBoundary.run(
                 call.broker().loop,
-                () -> call.connection()
+                () -> item.claiming = call.connection()
                         .claims
                         .toFetch(call, name, asked.fetchOffset())
                         .thenCompose(claim -> call.caller().stoppedReaders.admit(call, claim, asked.fetchOffset()))
@@ -201,7 +220,8 @@ final class Fetch {
             }
             timer = after(HOLD_FOR_END_MICROS, () -> {
                 holdsForEnds = false;
-                timer = after(HOLD_FOR_OPENING_MICROS, this::finish);
+                boolean isSlow = items.stream().anyMatch(item -> item.isSlow && item.isOpening());
+                timer = after(isSlow ? HOLD_FOR_SLOW_MICROS : HOLD_FOR_OPENING_MICROS, this::finish);
                 attempt();
             });
         }
@@ -231,7 +251,15 @@ final class Fetch {
         }
     }
 
-    /** Fills in the reply, in the order of the request, and returns whether it should go now. */
+    /** Of the partitions that have had no turn on this connection, as on a new one, that with the oldest record goes first. */
+    private void sortByTurn() {
+        for (Item item : items) {
+            item.nextStamp = item.partition == null || item.lastTurn > 0 ? 0 : item.partition.stampNear(item.position);
+        }
+        items.sort(Comparator.<Item>comparingLong(item -> item.lastTurn).thenComparingLong(item -> item.nextStamp));
+    }
+
+    /** Fills in the reply, and returns whether it should go now. */
     private boolean gather(boolean encodes) {
         int maxBytes = Math.min(
                 call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
@@ -271,7 +299,9 @@ final class Fetch {
             timer.cancel();
         }
         if (call.connection().isOpen()) {
+            sortByTurn();
             gather(true);
+            items.forEach(this::noteTurn);
         }
         release(items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0));
         for (Item item : items) {
@@ -285,6 +315,16 @@ final class Fetch {
             leaveOutUnknownEnds();
         }
         done.complete(reply);
+    }
+
+    private void noteTurn(Item item) {
+        if (item.chunks.sizeInBytes() > 0) {
+            call.connection().fetchTurns.onServed(item.name);
+        } else if (!item.claiming.isDone()) {
+            call.broker().cache.slowOpenings.onMissed(client, item.name, item.claiming);
+        } else if (item.partition != null && item.awaitsRecords()) {
+            call.broker().cache.slowOpenings.onMissed(client, item.name, item.partition.nextRecords());
+        }
     }
 
     private void release(boolean withRecords) {

@@ -79,6 +79,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final Claims claims = new Claims();
+    final FetchTurns fetchTurns = new FetchTurns();
     final SentAnswers answers = new SentAnswers();
     final WriteScope errand;
     final WriteQueue writes;

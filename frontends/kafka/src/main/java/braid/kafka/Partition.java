@@ -38,6 +38,7 @@ final class Partition {
     private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final Map<KafkaConnection, FetchPosition> places = new LinkedHashMap<>();
     private long end;
+    private @Nullable CompletableFuture<Void> nextRecords;
 
     Partition(BatchCache cache, Claim claim) {
         this.cache = cache;
@@ -91,7 +92,30 @@ final class Partition {
         places.put(consumer, place);
     }
 
+    /** Completes when a filler next receives records. */
+    CompletableFuture<Void> nextRecords() {
+        if (nextRecords == null || nextRecords.isDone()) {
+            nextRecords = new CompletableFuture<>();
+        }
+        return nextRecords;
+    }
+
+    /** Returns about the first stamp of the batch that a consumer at this position gets next, if that is at hand. */
+    long stampNear(long position) {
+        Chunk next = chunkAfter(position);
+        return next != null && next.start() <= position
+                ? next.firstStamp()
+                : fillers.stream()
+                        .filter(filler -> filler.isComingTo(position))
+                        .mapToLong(CacheFiller::stamp)
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+    }
+
     void onMore(long bytes) {
+        if (nextRecords != null) {
+            nextRecords.complete(null);
+        }
         waiting.forEach(fetch -> fetch.onMore(bytes));
     }
 
@@ -139,6 +163,7 @@ final class Partition {
 
     void forget(CacheFiller filler) {
         fillers.remove(filler);
+        nextRecords = fillers.isEmpty() ? null : nextRecords;
         cache.forget(fillers.size() == 1 ? fillers.get(0) : filler);
         cache.forget(filler);
     }
