@@ -397,6 +397,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public int termIdAt(long stamp) {
+        return marks.epochAt(stamp);
+    }
+
+    @Override
     public void onRemoved() {
         generation++;
         shards.forget(this);

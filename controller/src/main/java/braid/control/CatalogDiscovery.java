@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.link.LinkProtocol;
+import braid.peer.Peers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +35,7 @@ import java.util.stream.IntStream;
  */
 final class CatalogDiscovery {
     private static final long ROUND_MICROS = 250_000;
+    private static final long PATIENCE_MICROS = 5_000_000;
 
     /** A node greets for as long as it needs to be found, so one that has stopped can be forgotten. */
     private static final long REMEMBER_MICROS = 10_000_000;
@@ -65,6 +68,18 @@ final class CatalogDiscovery {
     /** Greets the node with this place in the list of founders, and returns its card. */
     CompletableFuture<Card> greetFounder(int founder) {
         return greet(CatalogCopy.FIRST_SEED + founder);
+    }
+
+    /** Greets a node that may be slow, or have just come within reach. Unlike the usual link, a new one has its whole time left. */
+    CompletableFuture<Card> greetPatiently(int node) {
+        Peers peers = context.peers();
+        boolean isFounder = node >= CatalogCopy.FIRST_SEED;
+        Link usual = isFounder || peers.answering().contains(node) ? peers.to(node) : null;
+        if (usual != null && usual.answers()) {
+            return usual.call(greeting(), PATIENCE_MICROS).thenApply(this::onAnswer);
+        }
+        Link link = peers.links().dial(requireNonNull(catalog.addressOf(node)), isFounder ? LinkProtocol.ANY_NODE : node);
+        return link.call(greeting(), PATIENCE_MICROS).whenComplete((reply, failure) -> link.close()).thenApply(this::onAnswer);
     }
 
     /** Greets a node over the link that it has dialled, for want of its address. */

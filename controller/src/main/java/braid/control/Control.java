@@ -55,6 +55,7 @@ public final class Control {
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
         founders.start();
+        new NewsCheck(context, shards.replicas(), catalog, greeter, founders).start();
         new OnlyVoterCheck(context, shards.replicas(), catalog, founders).start();
         founding.start(context.dispatcher());
         new Forks(context, catalog).start();

@@ -40,6 +40,9 @@ final class Founders {
     private static final String SALVAGE =
             " Before you give this folder up, get the changes that only it may have with 'braid node salvage FOLDER --table NAME --all'.";
 
+    private static final String LATE_BACKUP =
+            " If it is of the same backup and has only missed the announcement, run 'braid node restore FOLDER --history %s' instead.";
+
     private static final long RETRY_MICROS = 250_000;
 
     private final NodeContext context;
@@ -123,8 +126,12 @@ final class Founders {
 
     /** Greets a founder. Fails only for good. */
     CompletableFuture<Void> greet(int founder) {
-        return greeter.greetFounder(founder)
-                .thenAccept(other -> onGreeted(founder, other))
+        return judge(founder, greeter.greetFounder(founder));
+    }
+
+    /** Acts on a founder's answer to a greeting. */
+    CompletableFuture<Void> judge(int founder, CompletableFuture<Card> answer) {
+        return answer.thenAccept(other -> onGreeted(founder, other))
                 .exceptionally(error -> {
                     answering.remove(founder);
                     if (!(Futures.cause(error) instanceof BraidException refusal)) {
@@ -174,6 +181,9 @@ final class Founders {
         boolean fromACluster = other.node() != LinkProtocol.CLIENT && other.cluster() != 0 && !link.isDialled();
         if (fromACluster && catalog.cluster() == 0 && isFounder()) {
             askForCopy(link);
+        } else if (fromACluster && !listened && catalog.charter().formed() && catalog.member(other.node()) == null) {
+            // This folder may be from before that node joined.
+            context.loop().execute(() -> Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> {}));
         }
     }
 
@@ -225,7 +235,7 @@ final class Founders {
         boolean hasFounder = !friendly.isEmpty()
                 || addresses.contains(Card.of(context.config()).address());
         if (other != null && other.endedHistories().contains(catalog.historyName())) {
-            stop(endedFolder(founder, other.history()));
+            stop(endedFolder(founder, other));
         } else if (otherHistory != null && catalog.hasNamedRestore() && !isMost(namesakes())) {
             waitIfOutvoted();
         } else if (isMost(foreign.size() - (hasFounder ? ended.size() : 0))) {
@@ -266,11 +276,12 @@ final class Founders {
         context.loop().fail(new BraidException(ErrorCode.WRONG_CLUSTER, why));
     }
 
-    private String endedFolder(int founder, String successor) {
+    private String endedFolder(int founder, Hello successor) {
         return ("This data folder is of history '%s', which a restore has ended: the founder %s is of '%s'. The folder is kept."
                                 + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
                                 + " give its folders a new name with 'braid node restore'.")
-                        .formatted(catalog.historyName(), addresses.get(founder), successor)
+                        .formatted(catalog.historyName(), addresses.get(founder), successor.history())
+                + (successor.formerHistory().equals(catalog.historyName()) ? LATE_BACKUP.formatted(successor.history()) : "")
                 + SALVAGE;
     }
 

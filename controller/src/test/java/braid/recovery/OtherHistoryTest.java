@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +56,64 @@ class OtherHistoryTest {
         cluster.host(2).disk().restore(newer);
 
         assertNodeTwoIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aNewerFolderIsRefusedThoughItIsGivenTheRestoresName(int startsSinceTheBackup) {
+        IntStream.range(0, startsSinceTheBackup).forEach(start -> runOn());
+        restore(0, 1);
+        cluster.nameRestore("monday", 2);
+        start(0, 1);
+
+        assertNodeTwoIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void orRunsBeforeTheAnnouncement(int startsSinceTheBackup) {
+        IntStream.range(0, startsSinceTheBackup).forEach(start -> runOn());
+        putBack(0, 1);
+        start(0, 1);
+        start(2);
+        cluster.await(cluster.admin.recordRestore());
+        kept.addAll(cluster.write("orders", "new", 50));
+
+        assertOnlyNodeTwoHasStopped();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "4, false", "1, true", "4, true"})
+    void orNobodyNamesTheRollback(int startsSinceTheBackup, boolean allStartTogether) {
+        IntStream.range(0, startsSinceTheBackup).forEach(start -> runOn());
+        IntStream.of(0, 1).forEach(node -> cluster.host(node).disk().restore(backup.get(node)));
+        start(0, 1);
+        kept.addAll(cluster.write("orders", "new", 50));
+        if (allStartTogether) {
+            cluster.kill(0, 1);
+            start(2, 0, 1);
+        } else {
+            start(2);
+        }
+
+        assertOnlyNodeTwoHasStopped();
+    }
+
+    @Test
+    void aBackupThatMissedTheAnnouncementJoinsOnceItHasTheName() {
+        runOn();
+        putBack(0, 1, 2);
+        start(0, 1);
+        cluster.await(cluster.admin.recordRestore());
+        kept.addAll(cluster.write("orders", "new", 50));
+        start(2);
+        String name = cluster.copy(0).historyName();
+        assertThat(cluster.refusals.remove("db2")).hasMessageContaining("--history " + name);
+
+        cluster.nameRestore(name, 2);
+        start(2);
+
+        assertWhole();
     }
 
     @Test

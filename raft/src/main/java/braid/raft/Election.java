@@ -99,7 +99,7 @@ final class Election {
 
     void onVote(int node, long incarnation, Vote vote) {
         Ballot ballot = vote.binding() ? binding : trial;
-        if (ballot != null) {
+        if (ballot != null && !self.ancestry.lacks(vote.committed())) {
             ballot.add(node, incarnation, vote);
             standIfTrialIsWon();
         }
@@ -197,7 +197,8 @@ final class Election {
                 self.mayFound(),
                 self.state().copied(),
                 unsaved,
-                self.log.last());
+                self.log.last(),
+                self.ancestry.committed());
     }
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */

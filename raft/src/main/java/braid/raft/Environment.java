@@ -50,6 +50,15 @@ public interface Environment {
     /** Starts to copy what a checkpoint refers to. {@link Raft#onFetched} or {@link Raft#onFetchFailed} follows. */
     void fetch(Checkpoint checkpoint, int fromNode);
 
+    /** Returns the id of the term of a stamp that the checkpoint covers, or {@link EntryId#UNKNOWN}. */
+    int termIdAt(long stamp);
+
+    /** A node's replica is of another history. If it leads, this node must stop. */
+    void onOtherHistory(int node, boolean leads);
+
+    /** Returns whether the nodes within reach have been asked if the cluster has given this replica up. The first call begins that. */
+    boolean hasAskedAround();
+
     RandomGenerator random();
 
     Budgets budgets();

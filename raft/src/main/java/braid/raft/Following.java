@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.raft.RaftMessage.Compare;
 import static braid.model.Invariants.check;
 
 import braid.raft.RaftMessage.Ack;
@@ -89,7 +90,7 @@ final class Following {
         if (append.trustIndex() != 0) {
             trustIndex = append.trustIndex();
         }
-        if (self.fetching) {
+        if (self.fetching || !self.compared) {
             return;
         }
         LogPosition previous = append.previous();
@@ -121,7 +122,7 @@ final class Following {
 
     void onInstall(int node, Checkpoint checkpoint) {
         onHeard(node);
-        if (self.fetching) {
+        if (self.fetching || !self.compared) {
             return;
         }
         if (has(checkpoint.index(), checkpoint.term())) {
@@ -166,6 +167,10 @@ final class Following {
         leader = node;
         believed = self.reaches(node);
         doubting = false;
+        self.compared |= self.log.lastIndex() == 0;
+        if (!self.compared) {
+            self.send(node, RaftMessage.ANYONE, new Compare(self.ancestry.outline()));
+        }
     }
 
     private boolean admits(List<Entry> entries, long through) {
@@ -182,7 +187,7 @@ final class Following {
     }
 
     private long matched() {
-        return Math.max(matched, self.commit());
+        return self.compared ? Math.max(matched, self.commit()) : 0;
     }
 
     private long saved() {

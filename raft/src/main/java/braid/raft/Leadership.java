@@ -1,5 +1,7 @@
 package braid.raft;
 
+import braid.raft.RaftMessage.Compared;
+import braid.raft.RaftMessage.Compare;
 import braid.raft.RaftMessage.Absent;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Canvass;
@@ -158,6 +160,9 @@ final class Leadership {
         } else if (body instanceof Reject reject) {
             follower.onHeard(message.from(), reject.trusted());
             follower.onReject(reject);
+        } else if (body instanceof Compare compare) {
+            self.send(node, message.from(), new Compared(self.ancestry.canLead(compare.outline())));
+            follower.probe();
         } else if (body instanceof Canvass) {
             follower.probe();
         } else if (body instanceof Inquiry && follower.incarnation() != RaftMessage.ANYONE) {

@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.raft.RaftMessage.Compared;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -93,6 +94,13 @@ public final class Raft {
             if (fromLeader && inquiry == null) {
                 following.poll(node); // It learns the new incarnation from this.
             }
+        } else if (body instanceof Inquiry asked && self.ancestry.contradicts(asked.committed())) {
+            self.environment.onOtherHistory(node, false);
+            if (leadership != null && members().all().contains(node)) {
+                self.send(node, message.from(), new Compared(false));
+            }
+        } else if (body instanceof Compared compared && !compared.sameHistory()) {
+            self.environment.onOtherHistory(node, true);
         } else if (body instanceof Inquiry) {
             onInquiry(node, message);
         } else if (inquiry != null) {
@@ -189,6 +197,7 @@ public final class Raft {
             leadership.onPeerRestarted(node);
         }
         loseLeaderIf(node);
+        self.compared &= leader() != NO_LEADER; // The others may all have started from older disks.
     }
 
     /** All writes so far are about to be synced. Only one sync runs at a time. */
@@ -426,6 +435,8 @@ public final class Raft {
         } else if (body instanceof Vote vote) {
             election().onVote(node, message.from(), vote);
             leadIfElected();
+        } else if (body instanceof Compared) {
+            self.compared = true;
         } else if (body instanceof Resign) {
             loseLeaderIf(node);
         } else if (body instanceof TakeOver takeOver && mayTakeOver()) {

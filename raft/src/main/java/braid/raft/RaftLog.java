@@ -20,6 +20,10 @@ public final class RaftLog {
 
     private final List<Slot> slots = new ArrayList<>();
     private final TreeMap<Long, Members> membersFrom = new TreeMap<>();
+
+    /** By stamp, the index of each entry after the base that starts a term. */
+    private final TreeMap<Long, Long> termStarts = new TreeMap<>();
+
     private Slot base = new Slot(new Entry(0, 0, 0, Bytes.EMPTY, null), 0);
     private long baseIndex;
     private Members members;
@@ -124,6 +128,17 @@ public final class RaftLog {
         return membersFrom.lastKey();
     }
 
+    /** Returns null if the term of a stamp began at or before the base. */
+    @Nullable
+    TermStart termStartAt(long stamp) {
+        Map.Entry<Long, Long> start = termStarts.floorEntry(stamp);
+        return start == null ? null : entry(start.getValue()).termStart();
+    }
+
+    List<Long> termStartsAfter(long index) {
+        return List.copyOf(termStarts.tailMap(entry(index).stamp(), false).values());
+    }
+
     /** Adds entries, in place of any from the index of the first. */
     void append(List<Entry> entries) {
         if (!entries.isEmpty() && entries.get(0).index() <= lastIndex()) {
@@ -135,6 +150,9 @@ public final class RaftLog {
             check(follows, "An entry does not follow the log's last", entry, last.entry);
             slots.add(
                     new Slot(unshared(entry), last.payloadEnd + entry.payload().length()));
+            if (entry.termStart() != null) {
+                termStarts.put(entry.stamp(), entry.index());
+            }
             if (entry.members() != null) {
                 members = entry.members();
                 membersFrom.put(entry.index(), members);
@@ -158,6 +176,7 @@ public final class RaftLog {
     /** Drops every entry. Until the next sync, the disk holds only what it did, of which the committed part is valid. */
     void replaceBy(Checkpoint installed, long commit) {
         slots.clear();
+        termStarts.clear();
         rebase(installed.index(), installed.term(), installed.stamp(), 0);
         checkpoint = installed;
         members = installed.members();
@@ -194,11 +213,13 @@ public final class RaftLog {
 
     private void rebase(long index, long term, long stamp, long payloadEnd) {
         baseIndex = index;
+        termStarts.headMap(stamp, true).clear();
         base = new Slot(new Entry(index, term, stamp, Bytes.EMPTY, null), payloadEnd);
     }
 
     private void truncateAfter(long index) {
         slots.subList((int) (index - baseIndex()), slots.size()).clear();
+        termStarts.tailMap(entry(index).stamp(), false).clear();
         membersFrom.tailMap(index, false).clear();
         Map.Entry<Long, Members> latest = requireNonNull(membersFrom.lastEntry());
         members = latest.getValue();

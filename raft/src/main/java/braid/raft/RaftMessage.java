@@ -22,9 +22,9 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** What it takes to start a replica and to elect a leader. Only these may take a {@link Detour}. */
     public sealed interface Electoral {}
 
-    /** A replica that has started asks for the receiver's term. */
+    /** A replica that has started asks for the receiver's term. One of another history does not answer. */
     @Tag(1)
-    public record Inquiry() implements Body, Electoral {}
+    public record Inquiry(EntryId committed) implements Body, Electoral {}
 
     /**
      * Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask.
@@ -55,6 +55,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param copied as in {@link HardState}
      * @param unsaved whether the voter's disk is stuck, so that it may forget the term, and only its saved entries count
      * @param last where its log ends
+     * @param committed the vote is void if the candidate lacks this entry
      */
     @Tag(4)
     public record Vote(
@@ -64,7 +65,8 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
             boolean mayFound,
             boolean copied,
             boolean unsaved,
-            LogPosition last)
+            LogPosition last,
+            EntryId committed)
             implements Body, Electoral {}
 
     /**
@@ -132,6 +134,13 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** Goes through a third node, between two that do not reach each other. The message around it stays the origin's. */
     @Tag(17)
     public record Detour(int origin, int target, Electoral content) implements Body {}
+
+    /** Asks the leader whether a log with this {@linkplain Ancestry#outline outline} is of its history. */
+    @Tag(18)
+    public record Compare(List<EntryId> outline) implements Body {}
+
+    @Tag(19)
+    public record Compared(boolean sameHistory) implements Body {}
 
     /**
      * Carries some of an {@link Install} that is too large for one message. A replica sees only the whole.

@@ -31,6 +31,10 @@ final class ReplicaState {
     final RaftLog log;
     final Environment environment;
     final Budgets budgets;
+    final Ancestry ancestry;
+
+    /** Whether a leader has found this log to be of its history, and no other can have begun since. */
+    boolean compared;
 
     /** Whether readers wait here for commits. */
     boolean wantsCommits;
@@ -56,6 +60,7 @@ final class ReplicaState {
         this.log = log;
         this.environment = environment;
         this.budgets = environment.budgets();
+        this.ancestry = new Ancestry(this, log);
         this.commit = log.checkpointIndex();
         this.state = state;
         this.termSaved = state.term();

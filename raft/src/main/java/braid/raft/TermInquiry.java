@@ -31,6 +31,9 @@ final class TermInquiry {
     /** Whether its node has yet to name the witnesses. */
     private boolean awaitsWitnesses;
 
+    /** Whether nodes that it does not know may yet call. */
+    private boolean listens;
+
     private Members members;
     private long membersIndex;
     private LogPosition membersKnownAt;
@@ -72,6 +75,7 @@ final class TermInquiry {
 
     void awaitWitnesses() {
         awaitsWitnesses = true;
+        listens = true;
     }
 
     void onWitnesses(List<Integer> nodes) {
@@ -102,6 +106,16 @@ final class TermInquiry {
 
     /** Returns the term to start from, once enough have answered. */
     OptionalLong outcome() {
+        OptionalLong term = termByAnswers();
+        // Voters that have all just started may be those that a forced recovery or a restore has given up.
+        boolean mayGoOn = term.isEmpty()
+                || self.log.lastIndex() == 0
+                || members.hasMajority(this::vouches)
+                || self.environment.hasAskedAround();
+        return mayGoOn ? term : OptionalLong.empty();
+    }
+
+    private OptionalLong termByAnswers() {
         if (mayBeMisled() || mayHaveGrown()) {
             return OptionalLong.empty();
         }
@@ -189,7 +203,7 @@ final class TermInquiry {
                 || knowsNoOtherVoter()
                 || (members.isOnlyVoter(self.node)
                         && ticks < PATIENCE_TICKS
-                        && (self.state().copied() || !asked.stream().allMatch(this::isHeard)));
+                        && (listens || self.state().copied() || !asked.stream().allMatch(this::isHeard)));
     }
 
     /** Returns whether this replica has lost a part of its log, and no log that it has heard of has another voter. */
@@ -207,6 +221,6 @@ final class TermInquiry {
     }
 
     private void send(int node) {
-        self.send(node, RaftMessage.ANYONE, new Inquiry());
+        self.send(node, RaftMessage.ANYONE, new Inquiry(self.ancestry.committed()));
     }
 }

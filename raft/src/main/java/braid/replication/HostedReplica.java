@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.raft.EntryId;
 import static braid.model.Invariants.check;
 
 import braid.link.Futures;
@@ -66,7 +67,7 @@ final class HostedReplica implements Replica {
         this.shard = shard;
         this.node = node;
         footprint = stored.footprint;
-        io = new ReplicaIo(shard, node, footprint, (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from));
+        io = new ReplicaIo(shard, node, footprint, new Requests());
         if (stored.state() == null) {
             io.writeState(state);
         }
@@ -421,5 +422,23 @@ final class HostedReplica implements Replica {
 
     private Standing standing() {
         return new Standing(term(), leader(), isLeader(), isTrusted(), isInTouch(), members());
+    }
+
+    private final class Requests implements ReplicaIo.Owner {
+        @Override
+        public void fetch(Checkpoint checkpoint, int fromNode) {
+            fetchDue = new Fetch(checkpoint, fromNode);
+        }
+
+        /** The log starts, and takes a fetched checkpoint, before the state machine does. */
+        @Override
+        public int termIdAt(long stamp) {
+            return machine == null || applied < raft.log().baseIndex() ? EntryId.UNKNOWN : machine.termIdAt(stamp);
+        }
+
+        @Override
+        public void wake() {
+            touch();
+        }
     }
 }

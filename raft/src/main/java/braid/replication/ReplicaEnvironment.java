@@ -1,5 +1,7 @@
 package braid.replication;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import braid.host.Loop;
 import braid.raft.Budgets;
 
@@ -7,6 +9,7 @@ import braid.raft.Budgets;
  * What a node's replicas share.
  *
  * @param wake asks for a flush later in this turn of the loop
+ * @param askAround see {@link Replicas#askAroundBy}
  */
 record ReplicaEnvironment(
         int self,
@@ -16,4 +19,5 @@ record ReplicaEnvironment(
         JournalRoom room,
         Budgets budgets,
         Runnable wake,
-        Runnable onElected) {}
+        Runnable onElected,
+        Supplier<CompletableFuture<?>> askAround) {}

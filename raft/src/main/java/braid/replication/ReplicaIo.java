@@ -1,5 +1,13 @@
 package braid.replication;
 
+import braid.link.Futures;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import braid.model.Words;
+import braid.model.ErrorCode;
+import braid.model.BraidException;
 import braid.raft.Budgets;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
@@ -9,22 +17,34 @@ import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaIo.class);
+
+    /** What only the replica's host can do. */
+    interface Owner {
+        void fetch(Checkpoint checkpoint, int fromNode);
+
+        int termIdAt(long stamp);
+
+        void wake();
+    }
+
     private final int shard;
     private final ReplicaEnvironment node;
     private final Footprint footprint;
-    private final ObjIntConsumer<Checkpoint> fetcher;
+    private final Owner owner;
+    private @Nullable CompletableFuture<?> askedAround;
+    private boolean warned;
     private boolean written;
 
-    ReplicaIo(int shard, ReplicaEnvironment node, Footprint footprint, ObjIntConsumer<Checkpoint> fetcher) {
+    ReplicaIo(int shard, ReplicaEnvironment node, Footprint footprint, Owner owner) {
         this.shard = shard;
         this.node = node;
         this.footprint = footprint;
-        this.fetcher = fetcher;
+        this.owner = owner;
     }
 
     /** Returns whether anything was written since the last call. */
@@ -113,7 +133,36 @@ final class ReplicaIo implements Environment {
 
     @Override
     public void fetch(Checkpoint checkpoint, int fromNode) {
-        fetcher.accept(checkpoint, fromNode);
+        owner.fetch(checkpoint, fromNode);
+    }
+
+    @Override
+    public int termIdAt(long stamp) {
+        return owner.termIdAt(stamp);
+    }
+
+    @Override
+    public void onOtherHistory(int other, boolean leads) {
+        String finding = "This data folder and that of node %d have different histories of %s: one went on from older disks."
+                .formatted(other, Words.shards(List.of(shard)));
+        if (leads) {
+            node.loop().fail(new BraidException(
+                    ErrorCode.WRONG_CLUSTER,
+                    finding + " That node leads, and this folder is kept. Get the changes that only it has with"
+                            + " 'braid node salvage FOLDER --table NAME --all', and start on an empty one."));
+        } else if (!warned) {
+            warned = true;
+            LOG.warn("{} One of the two needs an empty folder.", finding);
+        }
+    }
+
+    @Override
+    public boolean hasAskedAround() {
+        if (askedAround == null) {
+            askedAround = node.askAround().get();
+            Futures.whenDone(node.loop(), askedAround, asked -> owner.wake(), node.loop()::fail);
+        }
+        return askedAround.isDone();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -64,6 +65,7 @@ public final class Replicas {
     private List<HostedReplica> all = List.of();
 
     private SupersededListener superseded = (shard, node, term) -> {};
+    private Supplier<CompletableFuture<?>> askAround = () -> CompletableFuture.completedFuture(null);
     private long electionsWon;
     private boolean flushDue;
     private Loop.@Nullable Timer hedge;
@@ -78,7 +80,7 @@ public final class Replicas {
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         room = new JournalRoom(commits, self, this::canSave);
         surroundings =
-                new ReplicaEnvironment(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++);
+                new ReplicaEnvironment(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get());
         absences = new MissingReplicas(surroundings, this::create);
     }
 
@@ -144,6 +146,11 @@ public final class Replicas {
     /** Has a replica that has just started ask these nodes too, whatever members its log has. */
     public void nameWitnesses(int shard, List<Integer> nodes) {
         command(shard, raft -> raft.onWitnesses(nodes));
+    }
+
+    /** Sets what a replica waits for at its start if no trusted majority vouches for it. That may {@linkplain #setAside set it aside}. */
+    public void askAroundBy(Supplier<CompletableFuture<?>> way) {
+        askAround = way;
     }
 
     /** Takes a {@link PeerMessage}. */

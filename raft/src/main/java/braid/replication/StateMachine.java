@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.raft.EntryId;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,11 @@ public interface StateMachine {
 
     /** Replaces the whole state by a checkpoint that has been fetched. */
     void restore(Checkpoint checkpoint);
+
+    /** Returns the {@linkplain braid.raft.TermStart id} of the term in which an applied entry has a stamp. */
+    default int termIdAt(long stamp) {
+        return EntryId.UNKNOWN;
+    }
 
     /** The replica has been removed from this node: delete what it stored. */
     void onRemoved();

@@ -1,0 +1,78 @@
+package braid.control;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Member;
+import braid.link.Futures;
+import braid.peer.NodeContext;
+import braid.replication.Replicas;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Fetches newer copies of the catalog before replicas that have just started elect a leader among themselves. If the cluster
+ * has given them up, they are then set aside before they can acknowledge a write.
+ */
+final class NewsCheck {
+    /** Every node that was up at a recovery knows of it, so a large cluster need not ask them all. */
+    private static final int MOST_STRANGERS = 12;
+
+    private final NodeContext context;
+    private final Replicas replicas;
+    private final CatalogCopy catalog;
+    private final CatalogDiscovery greeter;
+    private final Founders founders;
+    private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
+
+    NewsCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
+        this.context = context;
+        this.replicas = replicas;
+        this.catalog = catalog;
+        this.greeter = greeter;
+        this.founders = founders;
+    }
+
+    void start() {
+        replicas.askAroundBy(() -> {
+            if (round.isDone()) {
+                round = askAllBut(new HashSet<>());
+            }
+            return round;
+        });
+    }
+
+    /** A newer copy may name further addresses. */
+    private CompletableFuture<?> askAllBut(Set<String> asked) {
+        List<Integer> due = informants()
+                .filter(node -> catalog.addressOf(node) != null && asked.add(catalog.addressOf(node)))
+                .toList();
+        return due.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : Futures.all(due.stream().map(this::ask).toList()).thenCompose(answers -> askAllBut(asked));
+    }
+
+    private CompletableFuture<Boolean> ask(int node) {
+        CompletableFuture<?> answer = node >= CatalogCopy.FIRST_SEED
+                ? founders.judge(node - CatalogCopy.FIRST_SEED, greeter.greetPatiently(node))
+                : greeter.greetPatiently(node);
+        return answer.handle((card, silence) -> silence == null);
+    }
+
+    private Stream<Integer> informants() {
+        List<Integer> all = catalog.members().stream().map(Member::node).toList();
+        int strangers = Math.min(MOST_STRANGERS, all.size());
+        return Stream.of(
+                        IntStream.range(0, founders.count()).mapToObj(founder -> CatalogCopy.FIRST_SEED + founder),
+                        catalog.replicasOf(Catalog.SHARD).stream(),
+                        replicas.statuses().stream().flatMap(replica -> replica.members().all().stream()),
+                        IntStream.range(0, strangers)
+                                .mapToObj(i -> all.get((context.self() + i * all.size() / strangers) % all.size())))
+                .flatMap(Function.identity())
+                .filter(node -> node != context.self());
+    }
+}

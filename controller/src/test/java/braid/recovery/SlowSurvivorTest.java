@@ -1,0 +1,104 @@
+package braid.recovery;
+
+import braid.control.ForcedRecovery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.control.TestCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes return on folders that the cluster has left behind. Those who know better can be reached, but answer later than a client. */
+class SlowSurvivorTest {
+    private static final Duration DELAY = Duration.ofMillis(150);
+
+    private TestCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGivenUpMajorityAcknowledgesNothingThatTheFeedLacks(boolean networkComesLater) {
+        found(3);
+        cluster.kill(2);
+        cluster.runFor(13_000);
+        cluster.kill(0, 1);
+        cluster.start(2);
+        recover();
+
+        if (networkComesLater) {
+            List.of("db0", "db1").forEach(cluster.world.network()::isolate);
+        }
+        IntStream.of(0, 1).forEach(cluster::start);
+        if (networkComesLater) {
+            cluster.runFor(5_000);
+            cluster.world.network().heal();
+        }
+        slowDown(2);
+
+        assertNoWriteIsLostThrough(0, 1);
+    }
+
+    @Test
+    void norDoesAWholeReplicaSetWhileTheCatalogIsDown() {
+        found(9);
+        cluster.kill(3, 4, 5);
+        recover();
+        cluster.kill(0, 1, 2);
+
+        slowDown(6, 7, 8);
+        IntStream.of(3, 4, 5).forEach(cluster::start);
+        cluster.world.schedule(4_000_000, () -> IntStream.of(0, 1, 2).forEach(cluster::start));
+
+        assertNoWriteIsLostThrough(3, 4, 5);
+    }
+
+    @Test
+    void norDoesAFolderFromWhenItsNodeWasAlone() {
+        found(1);
+        var early = cluster.host(0).disk().copy();
+        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.awaitStatus(status -> status.nodes().size() == 3 && status.healthy());
+        cluster.kill(0);
+        cluster.runFor(3_000);
+        cluster.host(0).disk().restore(early);
+
+        cluster.start(0);
+
+        assertNoWriteIsLostThrough(0);
+    }
+
+    private void found(int nodes) {
+        cluster = TestCluster.of(nodes);
+        cluster.await(cluster.admin.createTable("orders", 48, "", 1));
+        cluster.runFor(1_000);
+    }
+
+    private void recover() {
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(2).admin()));
+        cluster.runFor(1_000);
+    }
+
+    private void slowDown(int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.world.network().delay("db" + node, DELAY));
+    }
+
+    private void assertNoWriteIsLostThrough(int... nodes) {
+        List<String> acknowledged = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            String key = "late" + i;
+            var unused = cluster.connect(nodes).writer().put("orders", key, "v").thenRun(() -> acknowledged.add(key));
+            cluster.runFor(20);
+        }
+        cluster.runFor(4_000);
+        cluster.world.network().heal();
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        cluster.awaitReady();
+        assertThat(acknowledged).isNotEmpty().isSubsetOf(cluster.readAll("orders"));
+    }
+}
