@@ -1,7 +1,5 @@
 package braid.control;
 
-import braid.link.LinkProtocol;
-import braid.peer.Peers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,10 +9,12 @@ import braid.catalog.Schema.Card;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.metadata.CatalogSync;
 import braid.metadata.ControlProtocol.Greet;
 import braid.metadata.ControlProtocol.Greeted;
 import braid.peer.NodeContext;
+import braid.peer.Peers;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashMap;
@@ -78,8 +78,11 @@ final class CatalogDiscovery {
         if (usual != null && usual.answers()) {
             return usual.call(greeting(), PATIENCE_MICROS).thenApply(this::onAnswer);
         }
-        Link link = peers.links().dial(requireNonNull(catalog.addressOf(node)), isFounder ? LinkProtocol.ANY_NODE : node);
-        return link.call(greeting(), PATIENCE_MICROS).whenComplete((reply, failure) -> link.close()).thenApply(this::onAnswer);
+        Link link =
+                peers.links().dial(requireNonNull(catalog.addressOf(node)), isFounder ? LinkProtocol.ANY_NODE : node);
+        return link.call(greeting(), PATIENCE_MICROS)
+                .whenComplete((reply, failure) -> link.close())
+                .thenApply(this::onAnswer);
     }
 
     /** Greets a node over the link that it has dialled, for want of its address. */

@@ -131,16 +131,15 @@ final class Founders {
 
     /** Acts on a founder's answer to a greeting. */
     CompletableFuture<Void> judge(int founder, CompletableFuture<Card> answer) {
-        return answer.thenAccept(other -> onGreeted(founder, other))
-                .exceptionally(error -> {
-                    answering.remove(founder);
-                    if (!(Futures.cause(error) instanceof BraidException refusal)) {
-                        context.loop().fail(error);
-                    } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
-                        onForeign(founder);
-                    }
-                    return null;
-                });
+        return answer.thenAccept(other -> onGreeted(founder, other)).exceptionally(error -> {
+            answering.remove(founder);
+            if (!(Futures.cause(error) instanceof BraidException refusal)) {
+                context.loop().fail(error);
+            } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
+                onForeign(founder);
+            }
+            return null;
+        });
     }
 
     /** Asks the founders anew which history is the cluster's, since this node may have run on through a restore. */
@@ -183,7 +182,9 @@ final class Founders {
             askForCopy(link);
         } else if (fromACluster && !listened && catalog.charter().formed() && catalog.member(other.node()) == null) {
             // This folder may be from before that node joined.
-            context.loop().execute(() -> Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> {}));
+            context.loop()
+                    .execute(() ->
+                            Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> {}));
         }
     }
 
@@ -281,7 +282,9 @@ final class Founders {
                                 + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
                                 + " give its folders a new name with 'braid node restore'.")
                         .formatted(catalog.historyName(), addresses.get(founder), successor.history())
-                + (successor.formerHistory().equals(catalog.historyName()) ? LATE_BACKUP.formatted(successor.history()) : "")
+                + (successor.formerHistory().equals(catalog.historyName())
+                        ? LATE_BACKUP.formatted(successor.history())
+                        : "")
                 + SALVAGE;
     }
 

@@ -168,6 +168,9 @@ final class LayoutChanger {
     }
 
     private CompletableFuture<?> settleAll() {
+        if (catalog.hasNamedRestore()) { // Its record would come between, and abort them.
+            return completedFuture(null);
+        }
         return Futures.all(
                 catalog.all(Schema.PROPOSAL, "").stream().map(this::settle).toList());
     }

@@ -29,7 +29,8 @@ final class NewsCheck {
     private final Founders founders;
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
 
-    NewsCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
+    NewsCheck(
+            NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
         this.context = context;
         this.replicas = replicas;
         this.catalog = catalog;

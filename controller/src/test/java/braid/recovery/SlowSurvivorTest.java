@@ -1,8 +1,8 @@
 package braid.recovery;
 
-import braid.control.ForcedRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;

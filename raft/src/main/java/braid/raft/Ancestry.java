@@ -45,8 +45,10 @@ final class Ancestry {
     boolean canLead(List<EntryId> outline) {
         List<EntryId> own = outlineFrom(log.baseIndex());
         return outline.stream().limit(1).noneMatch(this::lacks)
-                && outline.stream().noneMatch(other -> own.stream()
-                        .anyMatch(each -> each.term() == other.term() && differ(each.termId(), other.termId())));
+                && outline.stream()
+                        .noneMatch(other -> own.stream()
+                                .anyMatch(
+                                        each -> each.term() == other.term() && differ(each.termId(), other.termId())));
     }
 
     private List<EntryId> outlineFrom(long index) {

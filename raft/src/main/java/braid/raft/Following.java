@@ -1,10 +1,10 @@
 package braid.raft;
 
-import braid.raft.RaftMessage.Compare;
 import static braid.model.Invariants.check;
 
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Compare;
 import braid.raft.RaftMessage.Reject;
 import java.util.List;
 

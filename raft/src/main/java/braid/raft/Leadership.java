@@ -1,10 +1,10 @@
 package braid.raft;
 
-import braid.raft.RaftMessage.Compared;
-import braid.raft.RaftMessage.Compare;
 import braid.raft.RaftMessage.Absent;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Compare;
+import braid.raft.RaftMessage.Compared;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Invite;
 import braid.raft.RaftMessage.Reject;

@@ -1,6 +1,5 @@
 package braid.raft;
 
-import braid.raft.RaftMessage.Compared;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Body;
 import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Compared;
 import braid.raft.RaftMessage.EraBegan;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Install;

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import braid.raft.EntryId;
 import static braid.model.Invariants.check;
 
 import braid.link.Futures;
@@ -8,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
+import braid.raft.EntryId;
 import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;

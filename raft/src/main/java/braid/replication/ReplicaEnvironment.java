@@ -1,9 +1,9 @@
 package braid.replication;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import braid.host.Loop;
 import braid.raft.Budgets;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * What a node's replicas share.

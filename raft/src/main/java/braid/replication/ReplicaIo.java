@@ -1,13 +1,9 @@
 package braid.replication;
 
 import braid.link.Futures;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import braid.model.Words;
-import braid.model.ErrorCode;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.raft.Budgets;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
@@ -17,7 +13,11 @@ import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries one replica's effects to the node's peers and journal. */
 final class ReplicaIo implements Environment {
@@ -143,13 +143,15 @@ final class ReplicaIo implements Environment {
 
     @Override
     public void onOtherHistory(int other, boolean leads) {
-        String finding = "This data folder and that of node %d have different histories of %s: one went on from older disks."
-                .formatted(other, Words.shards(List.of(shard)));
+        String finding =
+                "This data folder and that of node %d have different histories of %s: one went on from older disks."
+                        .formatted(other, Words.shards(List.of(shard)));
         if (leads) {
-            node.loop().fail(new BraidException(
-                    ErrorCode.WRONG_CLUSTER,
-                    finding + " That node leads, and this folder is kept. Get the changes that only it has with"
-                            + " 'braid node salvage FOLDER --table NAME --all', and start on an empty one."));
+            node.loop()
+                    .fail(new BraidException(
+                            ErrorCode.WRONG_CLUSTER,
+                            finding + " That node leads, and this folder is kept. Get the changes that only it has with"
+                                    + " 'braid node salvage FOLDER --table NAME --all', and start on an empty one."));
         } else if (!warned) {
             warned = true;
             LOG.warn("{} One of the two needs an empty folder.", finding);

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +79,8 @@ public final class Replicas {
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         room = new JournalRoom(commits, self, this::canSave);
-        surroundings =
-                new ReplicaEnvironment(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get());
+        surroundings = new ReplicaEnvironment(
+                self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get());
         absences = new MissingReplicas(surroundings, this::create);
     }
 

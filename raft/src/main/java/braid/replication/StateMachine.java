@@ -1,8 +1,8 @@
 package braid.replication;
 
-import braid.raft.EntryId;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
+import braid.raft.EntryId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
