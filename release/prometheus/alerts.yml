@@ -11,6 +11,14 @@ groups:
         annotations:
           summary: "{{ $value }} shards take no writes, and hold up their streams."
 
+      # It also covers held shards and stuck disks, and the loss of all three nodes that report.
+      - alert: BraidUnavailable
+        expr: max by (job) (braid_cluster_unavailable) > 0 or absent(braid_cluster_unavailable{job="braid"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shards take no writes, or no node reports on them."
+
       - alert: BraidNodeDown
         expr: up{job="braid"} == 0
         for: 2m

@@ -59,6 +59,14 @@ public final class Census {
         return misses(one, other) || misses(other, one);
     }
 
+    /** Returns whether a node is up, but the leader of a shard cannot send it the log. */
+    public boolean isCutFromLeader(int node, int shard) {
+        ReplicaStatus leader = leaderOf(shard);
+        return isUp(node)
+                && leader != null
+                && leader.followers().stream().anyMatch(follower -> follower.node() == node && !follower.reachable());
+    }
+
     private boolean misses(int node, int peer) {
         Report report = reports.get(node);
         return report != null && report.unreached().contains(peer);

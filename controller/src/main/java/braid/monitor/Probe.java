@@ -1,5 +1,9 @@
 package braid.monitor;
 
+import braid.model.ClusterSettings;
+import braid.shard.LogMarks.Lapse;
+import java.util.HashMap;
+import java.util.Map;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.group.GroupProbe;
@@ -48,6 +52,10 @@ final class Probe {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final CachedValue<Long> freeBytes;
+    private final Map<Integer, Long> trimmedUnderALowerLimit = new HashMap<>();
+
+    /** In bytes, or 0 for none. */
+    private long sizeLimit;
 
     Probe(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
@@ -55,6 +63,8 @@ final class Probe {
         this.catalog = catalog;
         this.freeBytes = new CachedValue<>(
                 context.loop(), () -> context.host().worker("monitor").submit(this::askDisk));
+        noteSizeLimit();
+        catalog.onChange(this::noteSizeLimit);
     }
 
     /** Answers a {@link ProbeProtocol.Look}. */
@@ -80,7 +90,7 @@ final class Probe {
                     counters,
                     context.counters().waits().live(),
                     context.counters().waits().catchUp(),
-                    replicas().map(Probe::metricsOf).toList(),
+                    replicas().map(this::metricsOf).toList(),
                     cluster,
                     context.counters().tenants().heaviest());
         });
@@ -98,7 +108,7 @@ final class Probe {
                 && replica.followers().stream().allMatch(follower -> follower.trusted() && follower.reachable());
     }
 
-    private static ReplicaMetrics metricsOf(ReplicaStatus replica) {
+    private ReplicaMetrics metricsOf(ReplicaStatus replica) {
         long lacking = replica.followers().stream()
                 .mapToLong(follower -> replica.lastIndex() - follower.savedIndex())
                 .max()
@@ -106,7 +116,7 @@ final class Probe {
         return new ReplicaMetrics(
                 replica.shard(),
                 replica.role() == Role.LEADER && replica.inTouch(),
-                replica.trusted() && replica.inTouch(),
+                replica.trusted() && replica.inTouch() && !Objects.requireNonNull(shards.get(replica.shard())).isHeld(),
                 lacking);
     }
 
@@ -189,9 +199,24 @@ final class Probe {
 
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
     private long keptMillis(Shard shard) {
-        Dates dates = context.catalog().dates();
-        long sinceTrim = dates.ageMillis(shard.logs().history().trimmedThrough(), nowIn(shard) - dates.leadMillis());
-        return Math.min(context.catalog().retentionMillis(), sinceTrim);
+        long trimmed = shard.logs().history().trimmedThrough();
+        Lapse byAge = shard.marks().lapse();
+        if (sizeLimit == 0
+                || (byAge != null && trimmed <= byAge.through())
+                || trimmed <= trimmedUnderALowerLimit.getOrDefault(shard.id(), 0L)) {
+            return catalog.retentionMillis();
+        }
+        Dates dates = catalog.dates();
+        return Math.min(catalog.retentionMillis(), dates.ageMillis(trimmed, nowIn(shard) - dates.leadMillis()));
+    }
+
+    private void noteSizeLimit() {
+        ClusterSettings settings = catalog.settings();
+        long limit = settings == null ? 0 : settings.retentionBytes();
+        if (sizeLimit > 0 && limit > sizeLimit) {
+            shards.all().forEach(shard -> trimmedUnderALowerLimit.put(shard.id(), shard.logs().history().trimmedThrough()));
+        }
+        sizeLimit = limit;
     }
 
     private long nowIn(Shard shard) {

@@ -211,6 +211,7 @@ final class Reporter {
                         .filter(shard ->
                                 shard.leader() >= 0 && !shard.waitingFor().isEmpty())
                         .count(),
+                cluster.available(),
                 lagsOf(measured));
     }
 

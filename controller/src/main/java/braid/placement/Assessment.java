@@ -263,10 +263,12 @@ public final class Assessment {
         } else if (census.isHeld(holding.shard())) {
             return whyHeld(catalog);
         } else if (holding.isMoving()) {
+            List<Integer> cut = holding.newcomers().stream().filter(node -> census.isCutFromLeader(node, holding.shard())).toList();
             return "being copied to "
                     + nodes(holding.target().stream()
                             .filter(node -> !holding.replicas().contains(node))
-                            .toList()) + ".";
+                            .toList()) + "."
+                    + (cut.isEmpty() ? "" : " Node %d does not reach %s.".formatted(leader.leader(), nodes(cut)));
         } else if (!waitingFor.isEmpty()) {
             List<Integer> cut = cutFollowersOf(leader);
             return cut.isEmpty()

@@ -1,5 +1,7 @@
 package braid.placement;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Duty;
@@ -47,11 +49,11 @@ public final class NodeLifecycle {
                         draft -> setDraining(draft, drain.node(), drain.draining())));
         editor.serve(
                 RemoveNode.class,
-                remove -> editor.decide(draft -> {
+                remove -> requireLiveSuccessors(remove.node()).thenCompose(enough -> editor.decide(draft -> {
                             long held = remove(draft, remove.node());
                             editor.orders().confirm(draft, RequestOrdering.node(remove.node()), remove.ticket());
                             return held;
-                        })
+                        }))
                         .thenApply(held -> requireEmpty(remove.node(), held)));
         shards.serve(
                 Missing.class,
@@ -77,16 +79,44 @@ public final class NodeLifecycle {
         if (duty == member.duty()) {
             return;
         }
-        long others = catalog.members().stream()
-                .filter(other -> other.node() != node && other.takesReplicas())
-                .count();
-        if (draining && others < Math.min(ReplicaSets.COPIES, catalog.nodes()) && heldBy(node) > 0) {
+        int others = successorsOf(node).size();
+        if (draining && areTooFew(others) && heldBy(node) > 0) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "Without node %d, only %d would be left to hold replicas, and shards would lose a copy. Add a node first."
                             .formatted(node, others));
         }
         draft.put(new Member(member.card(), duty, member.lost()));
+    }
+
+    /** A node that is down counts as a member until it is marked as lost, but may never take a replica again. */
+    private CompletableFuture<?> requireLiveSuccessors(int node) {
+        Member member = catalog.member(node);
+        List<Integer> others = successorsOf(node);
+        boolean beginsOrEnds = member != null && (member.takesReplicas() || heldBy(node) == 0);
+        if (!beginsOrEnds || areTooFew(others.size())) {
+            return completedFuture(null);
+        }
+        return surveyor.surveyAll().thenAccept(census -> {
+            List<Integer> down = others.stream().filter(other -> !census.isUp(other)).toList();
+            if (census.isUp(node) && areTooFew(others.size() - down.size())) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Without node %d, too few would be left to hold replicas, since the nodes %s are down. Start them, or add a node first."
+                                .formatted(node, down));
+            }
+        });
+    }
+
+    private List<Integer> successorsOf(int node) {
+        return catalog.members().stream()
+                .filter(other -> other.node() != node && other.takesReplicas())
+                .map(Member::node)
+                .toList();
+    }
+
+    private boolean areTooFew(int nodes) {
+        return nodes < Math.min(ReplicaSets.COPIES, catalog.nodes());
     }
 
     /** Returns how many replicas the node still holds. */

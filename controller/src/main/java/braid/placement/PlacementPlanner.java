@@ -39,7 +39,7 @@ public final class PlacementPlanner {
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final IntPredicate isFit;
     private final IntPredicate isLed;
-    private final IntPredicate hasFilled;
+    private final IntPredicate hasFailed;
 
     /** The nodes that can take replicas now. */
     private final List<Integer> takers;
@@ -54,17 +54,17 @@ public final class PlacementPlanner {
     /**
      * Makes a planner for one round.
      *
-     * @param isFit whether a node is up and has room on its disk
+     * @param isFit whether a node is up and can save a copy
      * @param isLed whether a shard has a leader, and history that can be copied
-     * @param hasFilled whether a copy has lately filled a node's disk. It has room again once that copy is given up.
+     * @param hasFailed whether a copy to a node has lately come to a stop. The node may seem fit again once that copy is given up.
      */
     public PlacementPlanner(
             Collection<Member> members,
             Collection<Holding> holdings,
             IntPredicate isFit,
             IntPredicate isLed,
-            IntPredicate hasFilled) {
-        this.hasFilled = hasFilled;
+            IntPredicate hasFailed) {
+        this.hasFailed = hasFailed;
         this.isFit = isFit;
         this.isLed = isLed;
         members.forEach(member -> this.members.put(member.node(), member));
@@ -84,7 +84,7 @@ public final class PlacementPlanner {
                 takers.stream().filter(node -> load(node) >= least + 2).toList();
         for (int taker :
                 takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
-            boolean offered = !hasFilled.test(taker);
+            boolean offered = !hasFailed.test(taker);
             while (offered && hasRoomForMove() && canReceive(taker)) {
                 offered = shareWholeOrPart(taker, offersTo(taker, givers));
             }
@@ -97,7 +97,7 @@ public final class PlacementPlanner {
     private void repair(Holding holding) {
         List<Integer> nodes = holding.wanted();
         int leaving = nodes.stream()
-                .filter(node -> !isServing(node) || (holding.isMoving() && hasFilled.test(node) && !isFit.test(node)))
+                .filter(node -> !isServing(node) || (holding.isMoving() && hasFailed.test(node) && !isFit.test(node)))
                 .min(Comparator.comparing(this::isServing))
                 .orElse(NONE);
         boolean lacksCopy = leaving != NONE || nodes.size() < ReplicaSets.COPIES;
@@ -113,7 +113,7 @@ public final class PlacementPlanner {
         }
         List<Integer> staying = without(nodes, leaving);
         int successor = successor(staying, nodes, holding.shard());
-        if (successor != NONE && (lacksCopy || inZoneOf(successor, staying) == 0) && canReceive(successor)) {
+        if (successor != NONE && (lacksCopy || (inZoneOf(successor, staying) == 0 && !hasFailed.test(successor))) && canReceive(successor)) {
             start(holding, leaving, successor);
         }
     }
@@ -122,7 +122,7 @@ public final class PlacementPlanner {
         return takers.stream()
                 .filter(node -> !present.contains(node))
                 .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, staying))
-                        .thenComparing(hasFilled::test)
+                        .thenComparing(hasFailed::test)
                         .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, staying))
                         .thenComparingInt(node -> distance(node, shard)))
                 .orElse(NONE);
@@ -164,7 +164,7 @@ public final class PlacementPlanner {
                                 .sum())
                         .thenComparingInt(holding -> distance(taker, holding.shard())))
                 .orElse(null);
-        if (whole == null || replicaSet.stream().anyMatch(hasFilled::test)) {
+        if (whole == null || replicaSet.stream().anyMatch(hasFailed::test)) {
             return share(taker, offers);
         }
         boolean ready = replicaSet.stream().allMatch(this::canReceive);

@@ -42,16 +42,13 @@ public final class ReplicaAssigner {
     /** Nodes are usually added together, and make a better replica set if they are planned for together. */
     private static final long GATHER_MICROS = 3_000_000;
 
-    /** A node that a copy has filled gets no replica for this long, unless a shard lacks one and no other can take it. */
-    private static final long FILLED_MICROS = 600_000_000;
-
     private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
 
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Surveyor surveyor;
-    private final Map<Integer, Long> filledAt = new HashMap<>();
+    private final StalledCopies stalls = new StalledCopies();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
     private long plannedVersion = Stamps.NONE;
@@ -91,9 +88,9 @@ public final class ReplicaAssigner {
             }
             return surveyor.surveyAll()
                     .thenCompose(census -> {
-                        noteFullTargets(census);
+                        Set<Integer> stalled = stalls.find(catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node) && census.canSave(node), shard -> canBeCopied(shard, census));
+                                node -> census.isUp(node) && census.canSave(node) && !stalled.contains(node), shard -> canBeCopied(shard, census));
                     })
                     .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
         });
@@ -105,16 +102,8 @@ public final class ReplicaAssigner {
         return leader != null && !leader.members().voters().stream().allMatch(node -> census.lacksHistory(node, shard));
     }
 
-    private void noteFullTargets(Census census) {
-        long now = context.loop().nowMicros();
-        filledAt.values().removeIf(at -> now - at > FILLED_MICROS);
-        for (Holding holding : catalog.holdings()) {
-            holding.newcomers().stream().filter(census::isDiskFull).forEach(node -> filledAt.put(node, now));
-        }
-    }
-
     private CompletableFuture<Boolean> isQuiet() {
-        return !filledAt.isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
+        return !stalls.shunned().isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
                 : plan(node -> true, shard -> true).thenApply(plan -> plan.changes.isEmpty());
     }
@@ -123,13 +112,13 @@ public final class ReplicaAssigner {
     private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
-        Set<Integer> filled = Set.copyOf(filledAt.keySet());
+        Set<Integer> shunned = stalls.shunned();
         return context.host()
                 .worker(PlacementPlanner.WORKER)
                 .submit(() -> new Plan(
                         members,
                         holdings,
-                        new PlacementPlanner(members, holdings, isFit, isLed, filled::contains).plan()));
+                        new PlacementPlanner(members, holdings, isFit, isLed, shunned::contains).plan()));
     }
 
     /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */

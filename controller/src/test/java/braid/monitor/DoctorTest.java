@@ -162,6 +162,22 @@ final class DoctorTest {
     }
 
     @Test
+    void aRaisedRetentionEndsTheAlarmThoughHistoryHasBeenTrimmed() {
+        Ward ward = new Ward(3);
+        ward.write(300);
+        ward.runFor(250);
+        ward.world.await(ward.hire("search", "worker", 0, 1, 2, 3).leave());
+        ward.write(300);
+        ward.runFor(160);
+        ward.only(Ailment.GROUP_NEAR_EXPIRY);
+
+        ward.world.await(ward.client.admin().previewSettings(Duration.ofDays(1), null, null).thenCompose(ward.client.admin()::changeSettings));
+        ward.runFor(200);
+
+        ward.only(Ailment.GROUP_BEHIND);
+    }
+
+    @Test
     void aGroupsNameStaysOneWordInTheCommandsOfARemedy() {
         Ward ward = aMinuteAfterAGroupStopped("Bob's $(x) é", 1);
         assertThat(ward.only(Ailment.GROUP_BEHIND).remedy()).contains("braid group drop Bob\\'s\\ \\$\\(x\\)\\ é'");

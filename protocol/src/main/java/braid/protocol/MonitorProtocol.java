@@ -56,6 +56,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             int nodesDown,
             int shardsWithoutLeader,
             int shardsShortOfACopy,
+            boolean available,
             @Nullable List<GroupLag> groups) implements Message {}
 
     /**

@@ -127,6 +127,7 @@ final class Exposition {
     private void addCluster(Summary cluster) {
         gauge("cluster_nodes", cluster.nodes());
         gauge("cluster_nodes_down", cluster.nodesDown());
+        gauge("cluster_unavailable", cluster.available() ? 0 : 1);
         gauge("cluster_shards_without_leader", cluster.shardsWithoutLeader());
         gauge("cluster_shards_short_of_a_copy", cluster.shardsShortOfACopy());
     }

@@ -124,11 +124,10 @@ public final class Configuration {
         String value = text.strip();
         if (value.isEmpty()) {
             throw Values.invalid(setting.name() + " has no value. Give one, or leave it out.");
-        } else if (value.contains("$(") || value.contains("${")) {
-            throw Values.invalid("The variable in '" + value + "' has not been replaced by its value.");
         } else if (value.matches("[\"'].*")) {
             throw Values.invalid("The quotes in " + value + " would become part of the value. Leave them out.");
         }
+        requireReplaced(value);
         Object parsed = setting.parser().apply(value);
         lines.put(
                 setting.name(),
@@ -160,9 +159,16 @@ public final class Configuration {
             throw Values.invalid(setting.name() + " has no value. Give one, or remove the line.");
         }
         Object unused = setting.parser().apply(value);
+        requireReplaced(value);
         Line earlier = lines.put(setting.name(), new Line(number, value));
         if (earlier != null) {
             throw Values.invalid(setting.name() + " is also set on line " + earlier.number + ". Keep one of the two.");
+        }
+    }
+
+    private static void requireReplaced(String value) {
+        if (value.matches(".*\\$[({].*|\\$[A-Za-z_]\\w*")) {
+            throw Values.invalid("The variable in '" + value + "' has not been replaced by its value.");
         }
     }
 

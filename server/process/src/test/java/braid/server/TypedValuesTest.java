@@ -78,6 +78,8 @@ final class TypedValuesTest {
             zone = a# first rack           | a comment starts with ' #'
             zone = "a                      | quotes
             zone = “a”                     | quotes
+            zone = ${ZONE}                 | not been replaced
+            zone = $ZONE                   | not been replaced
             zone == a                      | one '='
             http.hosts = a.example,        | ends with ','
             http.hosts = a.example:8080    | no port or wildcard

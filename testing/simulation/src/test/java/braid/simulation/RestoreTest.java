@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.protocol.MonitorProtocol.Metrics;
+import braid.monitor.Monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -305,6 +307,9 @@ final class RestoreTest extends Story {
         assertThat(status.problems()).anyMatch(problem -> problem.contains("braid node restore"));
         assertThat(world.await(newClient().call(new Diagnose())).findings())
                 .anyMatch(finding -> finding.ailment() == Ailment.HELD);
+        Metrics metrics = world.await(CompletableFuture.completedFuture(node(0).node().monitor()).thenComposeAsync(Monitor::metrics, node(0).host.loop()));
+        assertThat(metrics.cluster().available()).isFalse();
+        assertThat(metrics.replicas()).filteredOn(replica -> replica.shard() >= 0).isNotEmpty().noneMatch(replica -> replica.serves());
         world.await(newClient().admin().recordRestore());
         awaitHealth();
     }
