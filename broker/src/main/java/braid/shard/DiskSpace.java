@@ -41,6 +41,11 @@ final class DiskSpace implements FreeSpace {
     }
 
     @Override
+    public boolean isHung() {
+        return storage.isHung();
+    }
+
+    @Override
     public long freeBytes() {
         return freeBytes;
     }

@@ -43,7 +43,12 @@ final class MergerSubscriptions {
     }
 
     boolean canServe() {
-        return shard.replica().isTrusted() && shard.replica().isInTouch() && !shard.isHeld();
+        return shard.replica().isTrusted() && shard.replica().isInTouch() && !shard.isHeld() && !isUnreadable();
+    }
+
+    /** An only copy still serves what is in memory. */
+    private boolean isUnreadable() {
+        return shard.logs().history().areReadsHung() && shard.replica().members().voters().size() > 1;
     }
 
     /** Returns how many recoveries the cluster has had. The shard's log may tell of one before this node's catalog does. */
@@ -59,6 +64,7 @@ final class MergerSubscriptions {
 
     /** Lets quiet watches learn how far the shard has come. */
     void heartbeat() {
+        onStatusChanged();
         List.copyOf(open).forEach(MergerSubscription::heartbeat);
     }
 
@@ -88,7 +94,7 @@ final class MergerSubscriptions {
         if (shard.isHeld()) {
             return shard.awaitingRecord();
         }
-        String why = shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
+        String why = isUnreadable() ? "cannot read its disk" : shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "Waiting for shard %d, on nodes %s: its replica on node %d %s."

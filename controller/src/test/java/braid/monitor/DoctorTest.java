@@ -174,7 +174,7 @@ final class DoctorTest {
         ward.world.await(ward.client.admin().previewSettings(Duration.ofDays(1), null, null).thenCompose(ward.client.admin()::changeSettings));
         ward.runFor(200);
 
-        ward.only(Ailment.GROUP_BEHIND);
+        assertThat(ward.findings()).extracting(Finding::ailment).containsExactly(Ailment.GROUP_BEHIND, Ailment.SETTING_IGNORED);
     }
 
     @Test

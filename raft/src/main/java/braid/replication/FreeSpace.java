@@ -21,6 +21,11 @@ public interface FreeSpace {
 
     boolean isFull();
 
+    /** Returns whether the disk has stopped answering for the state machines' files. */
+    default boolean isHung() {
+        return false;
+    }
+
     long freeBytes();
 
     /** Counts a leader's entries against the free space, or returns false if earlier ones may have used that up. */

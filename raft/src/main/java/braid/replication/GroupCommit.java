@@ -44,6 +44,7 @@ final class GroupCommit {
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
+    private boolean isHistoryHung;
     private long syncStartedAt;
     private long slowestSync;
     private long releasing;
@@ -119,11 +120,11 @@ final class GroupCommit {
     }
 
     boolean isStuck() {
-        return isFull() || ticksSyncing >= STUCK_TICKS;
+        return isFull() || ticksSyncing >= STUCK_TICKS || isHistoryHung;
     }
 
     boolean isHung() {
-        return ticksSyncing >= HUNG_TICKS && !isFull();
+        return (ticksSyncing >= HUNG_TICKS || isHistoryHung) && !isFull();
     }
 
     long takeSlowestSyncMicros() {
@@ -134,6 +135,7 @@ final class GroupCommit {
 
     void tick() {
         ticksSyncing = syncing ? ticksSyncing + 1 : 0;
+        isHistoryHung = freeSpace.isHung();
     }
 
     /** Starts a sync if one is needed, now or after a short wait. */

@@ -1,5 +1,7 @@
 package braid.history;
 
+import java.util.HashMap;
+import java.util.Map;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
@@ -38,6 +40,8 @@ public final class Archive {
     private final List<HistoryReader> readers = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
     private final Set<Sealer> waitingForRoom = new HashSet<>();
+    private final Map<Integer, WatchedWorker> writeLanes = new HashMap<>();
+    private final Map<Integer, WatchedWorker> readLanes = new HashMap<>();
     private int waitingReads;
     private long editions;
     private int lastSegmentWithDeletions;
@@ -88,6 +92,14 @@ public final class Archive {
         return !waitingForRoom.isEmpty();
     }
 
+    public boolean areWritesHung() {
+        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung);
+    }
+
+    public boolean areReadsHung() {
+        return readLanes.values().stream().anyMatch(WatchedWorker::isHung);
+    }
+
     void setWaitingForRoom(Sealer sealer, boolean waiting) {
         if (waiting) {
             waitingForRoom.add(sealer);
@@ -118,7 +130,11 @@ public final class Archive {
 
     /** Returns the one worker that changes a shard's files. */
     Worker writer(int shard) {
-        return host.worker("history-write-" + Math.floorMod(shard, WRITERS));
+        return writeLanes.computeIfAbsent(Math.floorMod(shard, WRITERS), lane -> watched("history-write-" + lane));
+    }
+
+    private WatchedWorker watched(String name) {
+        return new WatchedWorker(host.loop(), host.worker(name));
     }
 
     /** Returns the worker that reads for other replicas and for the scrub, so that neither delays a reader. */
@@ -134,7 +150,7 @@ public final class Archive {
         int lane = Math.floorMod(shard, READERS);
         HistoryReader reader = readers.get(lane);
         waitingReads++;
-        return host.worker("history-read-" + lane)
+        return readLanes.computeIfAbsent(lane, first -> watched("history-read-" + lane))
                 .submit(() -> job.apply(reader))
                 .whenComplete((result, error) -> waitingReads--);
     }

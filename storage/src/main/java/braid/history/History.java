@@ -108,6 +108,11 @@ public final class History {
         return sealer.isBackedUp();
     }
 
+    /** Returns whether a read of this node's history has not ended for seconds. */
+    public boolean areReadsHung() {
+        return archive.areReadsHung();
+    }
+
     /** Hides the ended files that lie wholly at or below a stamp. They are deleted once that is checkpointed. */
     public void trim(long throughStamp) {
         latest = latest.withTrim(throughStamp);

@@ -69,6 +69,11 @@ public final class Storage {
         return archive.isWaitingForRoom();
     }
 
+    /** Returns whether a read or a write of a history file has not ended for seconds. */
+    public boolean isHung() {
+        return archive.areWritesHung() || archive.areReadsHung();
+    }
+
     /** Returns the highest id of a kept segment that holds some of a history file that has since been deleted, or 0. */
     public int lastSegmentWithDeletions() {
         return archive.lastSegmentWithDeletions();

@@ -49,7 +49,7 @@ public final class SimDisk implements Disk {
     private long capacity = ROOMY;
     private long maxSyncMicros = 1_000;
     private int operationsLeft = NEVER;
-    private boolean stalled;
+    private @Nullable String stalledWorkers;
     private boolean copiesOnWrite;
     private boolean emptyFilesAreFree;
     private int slowness = 1;
@@ -155,7 +155,12 @@ public final class SimDisk implements Disk {
 
     /** While stalled, no worker of this machine begins a job. */
     public void setStalled(boolean value) {
-        stalled = value;
+        stalledWorkers = value ? "" : null;
+    }
+
+    /** Stalls only the workers whose names start so, as a stuck region of the disk would. */
+    public void stallWorkers(String prefix) {
+        stalledWorkers = prefix;
     }
 
     /** Makes each sync take up to this long. */
@@ -233,8 +238,8 @@ public final class SimDisk implements Disk {
         return openFiles;
     }
 
-    boolean isStalled() {
-        return stalled;
+    boolean stalls(String worker) {
+        return stalledWorkers != null && worker.startsWith(stalledWorkers);
     }
 
     void onJobUntil(long endMicros) {

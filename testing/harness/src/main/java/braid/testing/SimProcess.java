@@ -95,11 +95,11 @@ final class SimProcess implements Loop, Network {
     }
 
     Worker worker(String name) {
-        return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split(), true));
+        return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split(), name, true));
     }
 
     ComputePool calculator() {
-        return workers.computeIfAbsent("calculator", unused -> new SimWorker(this, random.split(), false));
+        return workers.computeIfAbsent("calculator", name -> new SimWorker(this, random.split(), name, false));
     }
 
     boolean isAlive() {

@@ -17,6 +17,7 @@ final class SimWorker implements ComputePool {
 
     private final SimProcess process;
     private final RandomGenerator random;
+    private final String name;
     private final boolean usesDisk;
     private final ArrayDeque<Job<?>> jobs = new ArrayDeque<>();
 
@@ -32,7 +33,8 @@ final class SimWorker implements ComputePool {
         }
     }
 
-    SimWorker(SimProcess process, RandomGenerator random, boolean usesDisk) {
+    SimWorker(SimProcess process, RandomGenerator random, String name, boolean usesDisk) {
+        this.name = name;
         this.usesDisk = usesDisk;
         this.process = process;
         this.random = random;
@@ -63,7 +65,7 @@ final class SimWorker implements ComputePool {
 
     private void begin() {
         SimDisk disk = process.host.disk();
-        if (usesDisk && disk.isStalled()) {
+        if (usesDisk && disk.stalls(name)) {
             process.schedule(STALL_CHECK_MICROS, this::begin);
             return;
         }
