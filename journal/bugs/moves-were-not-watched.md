@@ -15,3 +15,6 @@ Refusing a *drain* beside a dead node was tried, and undone: it drops no live co
 **Tests.** `StalledMovesTest`. All three were seen to fail first, the last while it still drained instead of removing.
 
 **Cost.** A cut of over 5 s restarts a copy. A target behind a link that lives but carries next to nothing is not found.
+
+A first form judged nodes, not copies. On real nodes it stuck in one run of two: a node that was a stalled target of one shard was taken
+out of another, which it led, in place of the target that it could not reach.

@@ -169,6 +169,11 @@ public final class Admin {
         return once(ticket -> new DrainNode(ticket, node, true)).thenAccept(done -> {});
     }
 
+    /** Is a {@link #drain} that is refused where {@link #remove} would be. */
+    public CompletableFuture<Void> drainForRemoval(int node) {
+        return once(ticket -> new DrainNode(ticket, node, true, true)).thenAccept(done -> {});
+    }
+
     /** Lets a drained node take its share of the replicas again. */
     public CompletableFuture<Void> cancelDrain(int node) {
         return once(ticket -> new DrainNode(ticket, node, false)).thenAccept(done -> {});

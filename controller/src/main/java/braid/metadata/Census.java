@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import braid.catalog.Schema.Holding;
 import braid.catalog.CatalogCopy;
 import braid.metadata.ControlProtocol.Report;
 import braid.raft.Role;
@@ -57,6 +58,14 @@ public final class Census {
     /** Returns whether either of two nodes that share a shard says that it is out of touch with the other. */
     public boolean isCut(int one, int other) {
         return misses(one, other) || misses(other, one);
+    }
+
+    /** Returns the targets of a move that do not vote yet. After a change of targets, only the shard's leader knows them all. */
+    public List<Integer> lackingAVote(Holding holding) {
+        ReplicaStatus leader = leaderOf(holding.shard());
+        return leader == null
+                ? holding.newcomers()
+                : holding.target().stream().filter(node -> !leader.members().isVoter(node)).toList();
     }
 
     /** Returns whether a node is up, but the leader of a shard cannot send it the log. */

@@ -43,10 +43,10 @@ public final class NodeLifecycle {
     public void start(Shards shards) {
         editor.serve(
                 DrainNode.class,
-                drain -> editor.order(
+                drain -> (drain.forRemoval() ? requireLiveSuccessors(drain.node()) : completedFuture(null)).thenCompose(enough -> editor.order(
                         RequestOrdering.node(drain.node()),
                         drain.ticket(),
-                        draft -> setDraining(draft, drain.node(), drain.draining())));
+                        draft -> setDraining(draft, drain.node(), drain.draining()))));
         editor.serve(
                 RemoveNode.class,
                 remove -> requireLiveSuccessors(remove.node()).thenCompose(enough -> editor.decide(draft -> {

@@ -33,6 +33,8 @@ public final class PlacementPlanner {
 
     private static final int NONE = -1;
 
+    public record Copy(int shard, int node) {}
+
     private record Offer(Holding holding, int giver) {}
 
     private final Map<Integer, Member> members = new HashMap<>();
@@ -40,6 +42,7 @@ public final class PlacementPlanner {
     private final IntPredicate isFit;
     private final IntPredicate isLed;
     private final IntPredicate hasFailed;
+    private final Set<Copy> stalled;
 
     /** The nodes that can take replicas now. */
     private final List<Integer> takers;
@@ -57,13 +60,15 @@ public final class PlacementPlanner {
      * @param isFit whether a node is up and can save a copy
      * @param isLed whether a shard has a leader, and history that can be copied
      * @param hasFailed whether a copy to a node has lately come to a stop. The node may seem fit again once that copy is given up.
+     * @param stalled the copies to give up
      */
     public PlacementPlanner(
             Collection<Member> members,
             Collection<Holding> holdings,
             IntPredicate isFit,
             IntPredicate isLed,
-            IntPredicate hasFailed) {
+            IntPredicate hasFailed, Set<Copy> stalled) {
+        this.stalled = stalled;
         this.hasFailed = hasFailed;
         this.isFit = isFit;
         this.isLed = isLed;
@@ -97,7 +102,7 @@ public final class PlacementPlanner {
     private void repair(Holding holding) {
         List<Integer> nodes = holding.wanted();
         int leaving = nodes.stream()
-                .filter(node -> !isServing(node) || (holding.isMoving() && hasFailed.test(node) && !isFit.test(node)))
+                .filter(node -> !isServing(node) || (holding.isMoving() && stalled.contains(new Copy(holding.shard(), node))))
                 .min(Comparator.comparing(this::isServing))
                 .orElse(NONE);
         boolean lacksCopy = leaving != NONE || nodes.size() < ReplicaSets.COPIES;
@@ -121,8 +126,8 @@ public final class PlacementPlanner {
     private int successor(List<Integer> staying, List<Integer> present, int shard) {
         return takers.stream()
                 .filter(node -> !present.contains(node))
-                .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, staying))
-                        .thenComparing(hasFailed::test)
+                .min(Comparator.<Integer, Boolean>comparing(hasFailed::test)
+                        .thenComparingLong(node -> inZoneOf(node, staying))
                         .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, staying))
                         .thenComparingInt(node -> distance(node, shard)))
                 .orElse(NONE);
@@ -243,7 +248,7 @@ public final class PlacementPlanner {
         // A move that waits for a majority or for a dead target copies nothing, and must not block the others.
         if (holding.isMoving() && isLed.test(holding.shard())) {
             for (int node : holding.target()) {
-                if (!holding.replicas().contains(node) && isFit.test(node)) {
+                if (!holding.replicas().contains(node) && isFit.test(node) && !stalled.contains(new Copy(holding.shard(), node))) {
                     incoming.merge(node, 1, Integer::sum);
                     moving++;
                 }

@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.placement.PlacementPlanner.Copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -88,9 +89,9 @@ public final class ReplicaAssigner {
             }
             return surveyor.surveyAll()
                     .thenCompose(census -> {
-                        Set<Integer> stalled = stalls.find(catalog.holdings(), census, context.loop().nowMicros());
+                        Set<Copy> stalled = stalls.find(catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node) && census.canSave(node) && !stalled.contains(node), shard -> canBeCopied(shard, census));
+                                node -> census.isUp(node) && census.canSave(node), shard -> canBeCopied(shard, census), stalled);
                     })
                     .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
         });
@@ -105,11 +106,11 @@ public final class ReplicaAssigner {
     private CompletableFuture<Boolean> isQuiet() {
         return !stalls.shunned().isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
-                : plan(node -> true, shard -> true).thenApply(plan -> plan.changes.isEmpty());
+                : plan(node -> true, shard -> true, Set.of()).thenApply(plan -> plan.changes.isEmpty());
     }
 
     /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
-    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed) {
+    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed, Set<Copy> stalled) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
         Set<Integer> shunned = stalls.shunned();
@@ -118,7 +119,7 @@ public final class ReplicaAssigner {
                 .submit(() -> new Plan(
                         members,
                         holdings,
-                        new PlacementPlanner(members, holdings, isFit, isLed, shunned::contains).plan()));
+                        new PlacementPlanner(members, holdings, isFit, isLed, shunned::contains, stalled).plan()));
     }
 
     /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */

@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.placement.PlacementPlanner.Copy;
 import braid.catalog.Schema.Holding;
 import braid.metadata.Census;
 import java.util.Collection;
@@ -8,7 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds the nodes to which a copy has come to a stop, so that the {@link PlacementPlanner} takes others. */
+/** Finds the copies that have come to a stop, so that the {@link PlacementPlanner} takes other nodes. */
 final class StalledCopies {
     /** Outlasts an election, and the making of a link. */
     private static final long PATIENCE_MICROS = 5_000_000;
@@ -19,27 +20,28 @@ final class StalledCopies {
     /** A disk that a copy has filled has room again at once, and the next try would cost a whole copy. */
     private static final long FILLED_MICROS = 600_000_000;
 
-    private final Map<Integer, Long> stoppedSince = new HashMap<>();
+    private final Map<Copy, Long> stoppedSince = new HashMap<>();
     private final Map<Integer, Long> shunnedUntil = new HashMap<>();
 
-    /** Returns the nodes whose copies are to be given up now. */
-    Set<Integer> find(Collection<Holding> holdings, Census census, long now) {
+    /** Returns the copies that are to be given up now. */
+    Set<Copy> find(Collection<Holding> holdings, Census census, long now) {
         shunnedUntil.values().removeIf(until -> until < now);
-        Set<Integer> stopped = new HashSet<>();
+        Set<Copy> stopped = new HashSet<>();
         for (Holding holding : holdings) {
-            holding.newcomers().stream()
+            census.lackingAVote(holding).stream()
                     .filter(node -> !census.canSave(node) || census.isCutFromLeader(node, holding.shard()))
-                    .forEach(stopped::add);
+                    .forEach(node -> stopped.add(new Copy(holding.shard(), node)));
         }
         stoppedSince.keySet().retainAll(stopped);
-        stopped.removeIf(node ->
-                now - stoppedSince.computeIfAbsent(node, first -> now) < PATIENCE_MICROS && !census.isDiskFull(node));
-        stopped.forEach(node ->
-                shunnedUntil.merge(node, now + (census.isDiskFull(node) ? FILLED_MICROS : SHUNNED_MICROS), Math::max));
+        stopped.removeIf(copy -> now - stoppedSince.computeIfAbsent(copy, first -> now) < PATIENCE_MICROS && !census.isDiskFull(copy.node()));
+        for (Copy copy : stopped) {
+            long micros = census.isDiskFull(copy.node()) ? FILLED_MICROS : SHUNNED_MICROS;
+            shunnedUntil.merge(copy.node(), now + micros, Math::max);
+        }
         return stopped;
     }
 
-    /** Returns the nodes that have been found lately. */
+    /** Returns the targets of the copies that have been found lately. */
     Set<Integer> shunned() {
         return Set.copyOf(shunnedUntil.keySet());
     }

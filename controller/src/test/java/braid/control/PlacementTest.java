@@ -1,5 +1,6 @@
 package braid.control;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,7 +101,7 @@ class PlacementTest {
         IntStream.of(0, 1, 5).forEach(this::lose);
 
         List<Holding> moves = new PlacementPlanner(
-                        members.values(), holdings.values(), node -> true, shard -> shard >= 6, node -> false)
+                        members.values(), holdings.values(), node -> true, shard -> shard >= 6, node -> false, Set.of())
                 .plan();
 
         assertThat(moves).isNotEmpty().allMatch(holding -> holding.shard() >= 6);
@@ -167,7 +168,7 @@ class PlacementTest {
     }
 
     private List<Holding> plan() {
-        return new PlacementPlanner(members.values(), holdings.values(), node -> true, shard -> true, node -> false)
+        return new PlacementPlanner(members.values(), holdings.values(), node -> true, shard -> true, node -> false, Set.of())
                 .plan();
     }
 

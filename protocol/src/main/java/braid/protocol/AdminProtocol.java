@@ -173,7 +173,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Starts to move every replica off a node, or with {@code draining} false lets it take its share again. */
     @Tag(133)
-    public record DrainNode(long ticket, int node, boolean draining) implements Request<Done> {}
+    public record DrainNode(long ticket, int node, boolean draining, boolean forRemoval) implements Request<Done> {
+        public DrainNode(long ticket, int node, boolean draining) {
+            this(ticket, node, draining, false);
+        }
+    }
 
     /** Drains a node and then forgets it. Refused with a retry hint while it still holds a replica. */
     @Tag(134)

@@ -122,7 +122,9 @@ final class Progress {
             return; // It answers an append from before the last change of course.
         }
         long match = Math.min(self.log.lastPossibleMatch(reject.hint()), reject.previousIndex() - 1);
-        if (match >= self.log.baseIndex()) {
+        // A replay from the start would bring back what has expired, and make all history as young as the replay.
+        boolean wouldReplayAll = match == 0 && self.log.checkpointIndex() > 0;
+        if (match >= self.log.baseIndex() && !wouldReplayAll) {
             probeAt(match);
         } else {
             offerCheckpoint();

@@ -34,8 +34,7 @@ abstract class RetireCommand extends ClientCommand {
     }
 
     /** Waits for as long as the copying takes, and says on standard error whenever something changes. */
-    final void drain(BraidClient client) {
-        client.await(client.admin().drain(node));
+    final void awaitEmpty(BraidClient client) {
         String said = "";
         while (true) {
             ClusterStatus status = client.await(client.admin().status());
@@ -87,8 +86,9 @@ abstract class RetireCommand extends ClientCommand {
                 client.await(client.admin().cancelDrain(node));
                 report("serving", "Node " + node + " will take its share of the replicas again.");
             } else {
-                drain(client);
-                report("drained", "Node " + node + " is drained, and holds nothing.");
+client.await(client.admin().drain(node));
+awaitEmpty(client);
+report("drained", "Node " + node + " is drained, and holds nothing.");
             }
         }
     }
@@ -100,7 +100,8 @@ abstract class RetireCommand extends ClientCommand {
     static final class Remove extends RetireCommand {
         @Override
         void run(BraidClient client) {
-            drain(client);
+client.await(client.admin().drainForRemoval(node));
+awaitEmpty(client);
             client.await(client.admin().remove(node));
             report("removed", "Node " + node + " is removed. Stop it, and delete its data folder.");
         }

@@ -40,6 +40,38 @@ class ErasureTest extends Story {
     }
 
     @Test
+    void aQuietShardThatMovesKeepsItsAge() {
+        saveTheSecret();
+        pass(35);
+
+        for (int added = 0; added < 3; added++) {
+            cluster.addNode();
+        }
+        await(() -> node(0).node().context().catalog().members().size() == 6);
+        for (int old = 0; old < 3; old++) {
+            world.await(cluster.operator.admin().drain(old));
+        }
+        pass(LIFE_SECONDS - 35);
+
+        assertThat(cluster.votersOf(0)).allMatch(node -> node.id() >= 3);
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void aNewReplicaGetsNoErasedValue() {
+        saveTheSecret();
+        pass(LIFE_SECONDS);
+        SimNode emptied = followerOf(0);
+        emptied.host.kill();
+        emptied.host.disk().wipe();
+
+        emptied.restart();
+        awaitHealth();
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
     void spareJournalFilesLoseTheValuesOfABurst() {
         for (int i = 0; i < 300; i++) {
             writer.write(orders, "key" + i, SECRET + world.noise(i * 10));

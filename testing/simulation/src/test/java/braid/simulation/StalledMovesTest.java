@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ErrorCode;
@@ -11,8 +13,19 @@ import org.junit.jupiter.api.Test;
 final class StalledMovesTest extends Story {
     private static final int SHARDS = 12;
 
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "4, 0", "4, 2", "5, 0", "5, 1"})
+    void aDrainGoesAroundOneBadLink(int one, int other) {
+        start(6, SHARDS, 48, 1);
+        network.cut(node(one).name(), node(other).name());
+
+        world.await(cluster.operator.admin().drain(5));
+
+        awaitThreeVotersWithout(node(5));
+    }
+
     @Test
-    void aDrainGoesAroundABadLink() {
+    void andAroundANodeThatNoLeaderReaches() {
         start(6, SHARDS, 48, 1);
         save(100, i -> "key" + i);
         List.of(3, 4, 5).forEach(id -> network.cut(node(id).name(), "node1"));
@@ -41,6 +54,7 @@ final class StalledMovesTest extends Story {
         node(3).keepDown(true);
 
         assertRefused(ErrorCode.UNAVAILABLE, () -> world.await(cluster.operator.admin().remove(2)));
+        assertRefused(ErrorCode.UNAVAILABLE, () -> world.await(cluster.operator.admin().drainForRemoval(2)));
 
         node(3).keepDown(false);
         node(3).startIfDown();
