@@ -48,7 +48,8 @@ final class MergerSubscriptions {
 
     /** An only copy still serves what is in memory. */
     private boolean isUnreadable() {
-        return shard.logs().history().areReadsHung() && shard.replica().members().voters().size() > 1;
+        return shard.logs().history().areReadsHung()
+                && shard.replica().members().voters().size() > 1;
     }
 
     /** Returns how many recoveries the cluster has had. The shard's log may tell of one before this node's catalog does. */
@@ -94,7 +95,9 @@ final class MergerSubscriptions {
         if (shard.isHeld()) {
             return shard.awaitingRecord();
         }
-        String why = isUnreadable() ? "cannot read its disk" : shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
+        String why = isUnreadable()
+                ? "cannot read its disk"
+                : shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "Waiting for shard %d, on nodes %s: its replica on node %d %s."

@@ -1,7 +1,7 @@
 package braid.metadata;
 
-import braid.catalog.Schema.Holding;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Holding;
 import braid.metadata.ControlProtocol.Report;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
@@ -65,7 +65,9 @@ public final class Census {
         ReplicaStatus leader = leaderOf(holding.shard());
         return leader == null
                 ? holding.newcomers()
-                : holding.target().stream().filter(node -> !leader.members().isVoter(node)).toList();
+                : holding.target().stream()
+                        .filter(node -> !leader.members().isVoter(node))
+                        .toList();
     }
 
     /** Returns whether a node is up, but the leader of a shard cannot send it the log. */

@@ -1,14 +1,11 @@
 package braid.monitor;
 
-import braid.model.ClusterSettings;
-import braid.shard.LogMarks.Lapse;
-import java.util.HashMap;
-import java.util.Map;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
+import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Stamps;
@@ -24,12 +21,15 @@ import braid.protocol.StatsProtocol.Counter;
 import braid.raft.Role;
 import braid.readiness.Activity;
 import braid.replication.ReplicaStatus;
+import braid.shard.LogMarks.Lapse;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.Shards;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -116,7 +116,9 @@ final class Probe {
         return new ReplicaMetrics(
                 replica.shard(),
                 replica.role() == Role.LEADER && replica.inTouch(),
-                replica.trusted() && replica.inTouch() && !Objects.requireNonNull(shards.get(replica.shard())).isHeld(),
+                replica.trusted()
+                        && replica.inTouch()
+                        && !Objects.requireNonNull(shards.get(replica.shard())).isHeld(),
                 lacking);
     }
 
@@ -214,7 +216,9 @@ final class Probe {
         ClusterSettings settings = catalog.settings();
         long limit = settings == null ? 0 : settings.retentionBytes();
         if (sizeLimit > 0 && limit > sizeLimit) {
-            shards.all().forEach(shard -> trimmedUnderALowerLimit.put(shard.id(), shard.logs().history().trimmedThrough()));
+            shards.all()
+                    .forEach(shard -> trimmedUnderALowerLimit.put(
+                            shard.id(), shard.logs().history().trimmedThrough()));
         }
         sizeLimit = limit;
     }

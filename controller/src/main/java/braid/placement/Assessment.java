@@ -263,7 +263,9 @@ public final class Assessment {
         } else if (census.isHeld(holding.shard())) {
             return whyHeld(catalog);
         } else if (holding.isMoving()) {
-            List<Integer> cut = census.lackingAVote(holding).stream().filter(node -> census.isCutFromLeader(node, holding.shard())).toList();
+            List<Integer> cut = census.lackingAVote(holding).stream()
+                    .filter(node -> census.isCutFromLeader(node, holding.shard()))
+                    .toList();
             return "being copied to "
                     + nodes(holding.target().stream()
                             .filter(node -> !holding.replicas().contains(node))

@@ -1,7 +1,7 @@
 package braid.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
+
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Duty;
@@ -19,6 +19,7 @@ import braid.protocol.AdminProtocol.DrainNode;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.shard.Shards;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,13 +44,15 @@ public final class NodeLifecycle {
     public void start(Shards shards) {
         editor.serve(
                 DrainNode.class,
-                drain -> (drain.forRemoval() ? requireLiveSuccessors(drain.node()) : completedFuture(null)).thenCompose(enough -> editor.order(
-                        RequestOrdering.node(drain.node()),
-                        drain.ticket(),
-                        draft -> setDraining(draft, drain.node(), drain.draining()))));
+                drain -> (drain.forRemoval() ? requireLiveSuccessors(drain.node()) : completedFuture(null))
+                        .thenCompose(enough -> editor.order(
+                                RequestOrdering.node(drain.node()),
+                                drain.ticket(),
+                                draft -> setDraining(draft, drain.node(), drain.draining()))));
         editor.serve(
                 RemoveNode.class,
-                remove -> requireLiveSuccessors(remove.node()).thenCompose(enough -> editor.decide(draft -> {
+                remove -> requireLiveSuccessors(remove.node())
+                        .thenCompose(enough -> editor.decide(draft -> {
                             long held = remove(draft, remove.node());
                             editor.orders().confirm(draft, RequestOrdering.node(remove.node()), remove.ticket());
                             return held;
@@ -98,7 +101,8 @@ public final class NodeLifecycle {
             return completedFuture(null);
         }
         return surveyor.surveyAll().thenAccept(census -> {
-            List<Integer> down = others.stream().filter(other -> !census.isUp(other)).toList();
+            List<Integer> down =
+                    others.stream().filter(other -> !census.isUp(other)).toList();
             if (census.isUp(node) && areTooFew(others.size() - down.size())) {
                 throw new BraidException(
                         ErrorCode.UNAVAILABLE,

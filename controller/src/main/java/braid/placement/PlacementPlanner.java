@@ -67,7 +67,8 @@ public final class PlacementPlanner {
             Collection<Holding> holdings,
             IntPredicate isFit,
             IntPredicate isLed,
-            IntPredicate hasFailed, Set<Copy> stalled) {
+            IntPredicate hasFailed,
+            Set<Copy> stalled) {
         this.stalled = stalled;
         this.hasFailed = hasFailed;
         this.isFit = isFit;
@@ -102,7 +103,8 @@ public final class PlacementPlanner {
     private void repair(Holding holding) {
         List<Integer> nodes = holding.wanted();
         int leaving = nodes.stream()
-                .filter(node -> !isServing(node) || (holding.isMoving() && stalled.contains(new Copy(holding.shard(), node))))
+                .filter(node ->
+                        !isServing(node) || (holding.isMoving() && stalled.contains(new Copy(holding.shard(), node))))
                 .min(Comparator.comparing(this::isServing))
                 .orElse(NONE);
         boolean lacksCopy = leaving != NONE || nodes.size() < ReplicaSets.COPIES;
@@ -118,7 +120,9 @@ public final class PlacementPlanner {
         }
         List<Integer> staying = without(nodes, leaving);
         int successor = successor(staying, nodes, holding.shard());
-        if (successor != NONE && (lacksCopy || (inZoneOf(successor, staying) == 0 && !hasFailed.test(successor))) && canReceive(successor)) {
+        if (successor != NONE
+                && (lacksCopy || (inZoneOf(successor, staying) == 0 && !hasFailed.test(successor)))
+                && canReceive(successor)) {
             start(holding, leaving, successor);
         }
     }
@@ -248,7 +252,9 @@ public final class PlacementPlanner {
         // A move that waits for a majority or for a dead target copies nothing, and must not block the others.
         if (holding.isMoving() && isLed.test(holding.shard())) {
             for (int node : holding.target()) {
-                if (!holding.replicas().contains(node) && isFit.test(node) && !stalled.contains(new Copy(holding.shard(), node))) {
+                if (!holding.replicas().contains(node)
+                        && isFit.test(node)
+                        && !stalled.contains(new Copy(holding.shard(), node))) {
                     incoming.merge(node, 1, Integer::sum);
                     moving++;
                 }

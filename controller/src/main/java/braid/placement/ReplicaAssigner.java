@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.placement.PlacementPlanner.Copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -16,12 +15,11 @@ import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.placement.PlacementPlanner.Copy;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shards;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -89,9 +87,12 @@ public final class ReplicaAssigner {
             }
             return surveyor.surveyAll()
                     .thenCompose(census -> {
-                        Set<Copy> stalled = stalls.find(catalog.holdings(), census, context.loop().nowMicros());
+                        Set<Copy> stalled = stalls.find(
+                                catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node) && census.canSave(node), shard -> canBeCopied(shard, census), stalled);
+                                node -> census.isUp(node) && census.canSave(node),
+                                shard -> canBeCopied(shard, census),
+                                stalled);
                     })
                     .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
         });

@@ -1,8 +1,8 @@
 package braid.placement;
 
-import braid.placement.PlacementPlanner.Copy;
 import braid.catalog.Schema.Holding;
 import braid.metadata.Census;
+import braid.placement.PlacementPlanner.Copy;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +33,8 @@ final class StalledCopies {
                     .forEach(node -> stopped.add(new Copy(holding.shard(), node)));
         }
         stoppedSince.keySet().retainAll(stopped);
-        stopped.removeIf(copy -> now - stoppedSince.computeIfAbsent(copy, first -> now) < PATIENCE_MICROS && !census.isDiskFull(copy.node()));
+        stopped.removeIf(copy -> now - stoppedSince.computeIfAbsent(copy, first -> now) < PATIENCE_MICROS
+                && !census.isDiskFull(copy.node()));
         for (Copy copy : stopped) {
             long micros = census.isDiskFull(copy.node()) ? FILLED_MICROS : SHUNNED_MICROS;
             shunnedUntil.merge(copy.node(), now + micros, Math::max);

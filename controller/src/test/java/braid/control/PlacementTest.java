@@ -1,6 +1,5 @@
 package braid.control;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import braid.placement.ReplicaSets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -168,7 +168,8 @@ class PlacementTest {
     }
 
     private List<Holding> plan() {
-        return new PlacementPlanner(members.values(), holdings.values(), node -> true, shard -> true, node -> false, Set.of())
+        return new PlacementPlanner(
+                        members.values(), holdings.values(), node -> true, shard -> true, node -> false, Set.of())
                 .plan();
     }
 

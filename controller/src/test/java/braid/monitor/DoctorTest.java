@@ -171,10 +171,15 @@ final class DoctorTest {
         ward.runFor(160);
         ward.only(Ailment.GROUP_NEAR_EXPIRY);
 
-        ward.world.await(ward.client.admin().previewSettings(Duration.ofDays(1), null, null).thenCompose(ward.client.admin()::changeSettings));
+        ward.world.await(ward.client
+                .admin()
+                .previewSettings(Duration.ofDays(1), null, null)
+                .thenCompose(ward.client.admin()::changeSettings));
         ward.runFor(200);
 
-        assertThat(ward.findings()).extracting(Finding::ailment).containsExactly(Ailment.GROUP_BEHIND, Ailment.SETTING_IGNORED);
+        assertThat(ward.findings())
+                .extracting(Finding::ailment)
+                .containsExactly(Ailment.GROUP_BEHIND, Ailment.SETTING_IGNORED);
     }
 
     @Test

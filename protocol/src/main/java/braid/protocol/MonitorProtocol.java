@@ -57,7 +57,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             int shardsWithoutLeader,
             int shardsShortOfACopy,
             boolean available,
-            @Nullable List<GroupLag> groups) implements Message {}
+            @Nullable List<GroupLag> groups)
+            implements Message {}
 
     /**
      * A group's lag over the streams on which it is known.

@@ -1,7 +1,5 @@
 package braid.history;
 
-import java.util.HashMap;
-import java.util.Map;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
@@ -14,8 +12,10 @@ import braid.model.ErrorCode;
 import braid.readiness.Visits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -150,7 +150,8 @@ public final class Archive {
         int lane = Math.floorMod(shard, READERS);
         HistoryReader reader = readers.get(lane);
         waitingReads++;
-        return readLanes.computeIfAbsent(lane, first -> watched("history-read-" + lane))
+        return readLanes
+                .computeIfAbsent(lane, first -> watched("history-read-" + lane))
                 .submit(() -> job.apply(reader))
                 .whenComplete((result, error) -> waitingReads--);
     }

@@ -86,9 +86,9 @@ abstract class RetireCommand extends ClientCommand {
                 client.await(client.admin().cancelDrain(node));
                 report("serving", "Node " + node + " will take its share of the replicas again.");
             } else {
-client.await(client.admin().drain(node));
-awaitEmpty(client);
-report("drained", "Node " + node + " is drained, and holds nothing.");
+                client.await(client.admin().drain(node));
+                awaitEmpty(client);
+                report("drained", "Node " + node + " is drained, and holds nothing.");
             }
         }
     }
@@ -100,8 +100,8 @@ report("drained", "Node " + node + " is drained, and holds nothing.");
     static final class Remove extends RetireCommand {
         @Override
         void run(BraidClient client) {
-client.await(client.admin().drainForRemoval(node));
-awaitEmpty(client);
+            client.await(client.admin().drainForRemoval(node));
+            awaitEmpty(client);
             client.await(client.admin().remove(node));
             report("removed", "Node " + node + " is removed. Stop it, and delete its data folder.");
         }

@@ -24,7 +24,11 @@ final class HungHistoryTest extends Story {
 
         awaitCaughtUp(reader);
         assertThat(leaderOf(0)).isNotSameAs(hung);
-        assertThat(world.await(cluster.operator.admin().status()).nodes().get(hung.id()).diskHung()).isTrue();
+        assertThat(world.await(cluster.operator.admin().status())
+                        .nodes()
+                        .get(hung.id())
+                        .diskHung())
+                .isTrue();
         hung.host.disk().setStalled(false);
         awaitHealth();
     }
@@ -36,7 +40,8 @@ final class HungHistoryTest extends Story {
         pass(2);
         node(hung).host.disk().stallWorkers("history-read");
 
-        awaitCaughtUp(cluster.nodes.stream().map(via -> reader(0).via(via).open()).toArray(SimReader[]::new));
+        awaitCaughtUp(
+                cluster.nodes.stream().map(via -> reader(0).via(via).open()).toArray(SimReader[]::new));
     }
 
     private void saveManyWindows() {

@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.protocol.MonitorProtocol.Metrics;
-import braid.monitor.Monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -13,6 +11,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.model.ErrorCode;
+import braid.monitor.Monitor;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
@@ -20,6 +19,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.Numbering;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.Anchor;
@@ -307,9 +307,14 @@ final class RestoreTest extends Story {
         assertThat(status.problems()).anyMatch(problem -> problem.contains("braid node restore"));
         assertThat(world.await(newClient().call(new Diagnose())).findings())
                 .anyMatch(finding -> finding.ailment() == Ailment.HELD);
-        Metrics metrics = world.await(CompletableFuture.completedFuture(node(0).node().monitor()).thenComposeAsync(Monitor::metrics, node(0).host.loop()));
+        Metrics metrics =
+                world.await(CompletableFuture.completedFuture(node(0).node().monitor())
+                        .thenComposeAsync(Monitor::metrics, node(0).host.loop()));
         assertThat(metrics.cluster().available()).isFalse();
-        assertThat(metrics.replicas()).filteredOn(replica -> replica.shard() >= 0).isNotEmpty().noneMatch(replica -> replica.serves());
+        assertThat(metrics.replicas())
+                .filteredOn(replica -> replica.shard() >= 0)
+                .isNotEmpty()
+                .noneMatch(replica -> replica.serves());
         world.await(newClient().admin().recordRestore());
         awaitHealth();
     }

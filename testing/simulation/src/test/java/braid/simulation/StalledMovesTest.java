@@ -1,13 +1,13 @@
 package braid.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ErrorCode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A copy that makes no progress goes to another node. Nodes 3 to 5 share no shard with the others. */
 final class StalledMovesTest extends Story {
@@ -53,8 +53,12 @@ final class StalledMovesTest extends Story {
         start(4, SHARDS, 48, 1);
         node(3).keepDown(true);
 
-        assertRefused(ErrorCode.UNAVAILABLE, () -> world.await(cluster.operator.admin().remove(2)));
-        assertRefused(ErrorCode.UNAVAILABLE, () -> world.await(cluster.operator.admin().drainForRemoval(2)));
+        assertRefused(
+                ErrorCode.UNAVAILABLE,
+                () -> world.await(cluster.operator.admin().remove(2)));
+        assertRefused(
+                ErrorCode.UNAVAILABLE,
+                () -> world.await(cluster.operator.admin().drainForRemoval(2)));
 
         node(3).keepDown(false);
         node(3).startIfDown();
