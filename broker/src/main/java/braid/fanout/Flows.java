@@ -36,6 +36,9 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
+    /** For pages that somebody has taken. */
+    private static final int RINGS_PART_OF_HEAP = 10;
+
     /** For what has been fetched ahead by all flows whose subscribers can take nothing just now. */
     private static final int WAITING_PART_OF_HEAP = 8;
 
@@ -164,7 +167,7 @@ final class Flows {
 
     /** Returns a ring's share of the budget. Readers who are behind take none of it from those who are live. */
     long ringBytes(boolean trails) {
-        long share = context.config().tuning().ringBytes() / Math.max(1, topicsWithFlows);
+        long share = ringBudget() / Math.max(1, topicsWithFlows);
         return Math.min(trails ? MAX_TRAILING_RING_BYTES : MAX_RING_BYTES, share);
     }
 
@@ -191,6 +194,10 @@ final class Flows {
 
     long now() {
         return context.loop().nowMicros();
+    }
+
+    private long ringBudget() {
+        return Math.min(context.config().tuning().ringBytes(), context.host().heapBytes() / RINGS_PART_OF_HEAP);
     }
 
     private List<Flow> unattended() {
@@ -300,6 +307,9 @@ final class Flows {
 
     /** Closes those that have waited longest. Their subscribers get new flows when they can take more. */
     private void limitWaitingFlows() {
+        if (all.stream().mapToLong(flow -> flow.ring.bytes()).sum() > ringBudget()) {
+            List.copyOf(all).forEach(Flow::trim); // Each filled its share while there were fewer.
+        }
         long now = now();
         List<Flow> waiting = all.stream()
                 .filter(flow -> flow.hasSubscribers() && flow.isStalledSince(now))

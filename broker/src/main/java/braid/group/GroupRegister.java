@@ -220,6 +220,12 @@ final class GroupRegister {
         boolean gainsStreams = present != null
                 && tidied != null
                 && tidied.seats().size() > present.seats().size();
+        CompletableFuture<Void> obstacle = room.obstacleTo(before, after, gainsStreams);
+        if (obstacle != null) {
+            return obstacle.thenCompose(gone -> closed
+                    ? Futures.refused(ErrorCode.NOT_LEADER, "The group's coordinator has changed.")
+                    : save(draft, tidied, limit));
+        }
         BraidException full = room.refusalOf(before, after, gainsStreams);
         CompletableFuture<Long> saved;
         if (full == null) {

@@ -1,5 +1,7 @@
 package braid.group;
 
+import java.util.concurrent.CompletableFuture;
+import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -29,22 +31,28 @@ final class GroupRoom implements Shards.Observer {
     /** A group that cannot follow its feed's resize stands still, so that gets as much as a node can bear. */
     private static final int PART_OF_HEAP_FOR_STREAMS = 3;
 
-    /** Enough for one more worker, or for offsets that take more digits. Never refused. */
+    /** Slight growth has an end too, where the groups' stored bytes come to this. */
+    private static final int PART_OF_HEAP_FOR_BYTES = 8;
+
+    /** Within this time, followers have applied what is committed. */
+    private static final long HEARD_MICROS = 500_000;
+
+    /** Enough for one more worker, or for offsets that take more digits. */
     private static final int SLIGHT_BYTES = 1 << 10;
 
     private static final int SEAT_BYTES = 72;
     private static final int GROUP_BYTES = 512;
 
-    /** What some groups weigh in all, and how much of that is of groups with seats, which a resize makes grow. */
-    record Weight(long all, long seated) {
-        static final Weight NONE = new Weight(0, 0);
+    /** What some groups weigh in all, how much of that is of groups with seats, which a resize makes grow, and how much is stored. */
+    record Weight(long all, long seated, long stored) {
+        static final Weight NONE = new Weight(0, 0, 0);
 
         Weight plus(Weight other) {
-            return new Weight(all + other.all, seated + other.seated);
+            return new Weight(all + other.all, seated + other.seated, stored + other.stored);
         }
 
         Weight minus(Weight other) {
-            return new Weight(all - other.all, seated - other.seated);
+            return new Weight(all - other.all, seated - other.seated, stored - other.stored);
         }
     }
 
@@ -71,6 +79,11 @@ final class GroupRoom implements Shards.Observer {
     private Map<Integer, Tally> byShard = Map.of();
     private Weight reserved = Weight.NONE;
 
+    /** The weight that was admitted here, and that other nodes may not count yet. */
+    private long unheard;
+
+    private CompletableFuture<Void> nextHeard = new CompletableFuture<>();
+
     GroupRoom(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
@@ -83,7 +96,7 @@ final class GroupRoom implements Shards.Observer {
         }
         long seats = Records.decode(GroupRecordSummary.class, group).seats().size();
         long all = GROUP_BYTES + Math.max(group.length(), seats * SEAT_BYTES);
-        return new Weight(all, seats == 0 ? 0 : all);
+        return new Weight(all, seats == 0 ? 0 : all, GROUP_BYTES + group.length());
     }
 
     @Override
@@ -97,11 +110,14 @@ final class GroupRoom implements Shards.Observer {
     /** Returns why a group may not go from one weight to another, or null if it may. */
     @Nullable
     BraidException refusalOf(Weight before, Weight after, boolean gainsStreams) {
-        if (after.all == 0 || (before.all > 0 && after.all - before.all <= SLIGHT_BYTES)) {
+        if (after.all == 0 || (before.all > 0 && after.all / SLIGHT_BYTES <= before.all / SLIGHT_BYTES)) {
             return null;
         }
         long heap = context.host().heapBytes();
         Weight then = used().plus(after).minus(before);
+        if (isSlight(before, after) && then.stored <= heap / PART_OF_HEAP_FOR_BYTES) {
+            return null;
+        }
         if (before.all == 0 ? then.all <= heap / PART_OF_HEAP : mayGrowTo(then, gainsStreams, after.seated > 0)) {
             return null;
         }
@@ -115,7 +131,49 @@ final class GroupRoom implements Shards.Observer {
     Runnable reserve(Weight before, Weight after) {
         Weight growth = after.all > before.all ? after.minus(before) : Weight.NONE;
         reserved = reserved.plus(growth);
-        return () -> reserved = reserved.minus(growth);
+        long news = isSlight(before, after) ? 0 : growth.all;
+        unheard += news;
+        return () -> {
+            reserved = reserved.minus(growth);
+            if (news > 0) {
+                context.loop().schedule(HEARD_MICROS, () -> onHeard(news));
+            }
+        };
+    }
+
+    /**
+     * Returns what a group must wait for before it is made or grows, if anything. The other leaders of this node's shards admit groups into
+     * the same room, and hear of these late. So until they have, each takes only its part of what it knows to be free, or one group.
+     */
+    @Nullable
+    CompletableFuture<Void> obstacleTo(Weight before, Weight after, boolean gainsStreams) {
+        if (unheard == 0 || isSlight(before, after) || refusalOf(before, after, gainsStreams) != null) {
+            return null;
+        }
+        long ofOthers = otherLeaders() * (unheard + after.all - before.all);
+        Weight withOthers = after.plus(new Weight(ofOthers, after.seated > 0 ? ofOthers : 0, 0));
+        return refusalOf(before, withOthers, gainsStreams) == null ? null : nextHeard;
+    }
+
+    private static boolean isSlight(Weight before, Weight after) {
+        return after.all == 0 || (before.all > 0 && after.all - before.all <= SLIGHT_BYTES);
+    }
+
+    /** Shards that have no leader count as having one. */
+    private long otherLeaders() {
+        return shards.all().stream()
+                .filter(shard -> shard.id() != Catalog.SHARD)
+                .mapToInt(shard -> shard.replica().leader())
+                .filter(leader -> leader != context.self())
+                .distinct()
+                .count();
+    }
+
+    private void onHeard(long weight) {
+        unheard -= weight;
+        CompletableFuture<Void> heard = nextHeard;
+        nextHeard = new CompletableFuture<>();
+        heard.complete(null);
     }
 
     /** A Kafka group shrinks when its consumers leave. It must be able to grow back, whatever resizes have taken meanwhile. */

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 /**
  * The memory that a node has for requests whose answer is a group's status, which holds a record and open questions for
  * each stream. Until the coordinator has said how many there are, a request counts as one for the widest feed. One that
- * finds no room waits, and is refused if none comes, before it has had any effect.
+ * finds no room waits, and is refused if none comes, before it has had any effect. Those of a flood come last.
  */
 final class StatusBudget {
     /** A stream takes a few KiB while it is measured. The collector keeps up only if that is a small part of the heap. */
@@ -26,7 +26,8 @@ final class StatusBudget {
 
     private final Loop loop;
     private final long mostStreams;
-    private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<Void>> single = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<Void>> flooding = new ArrayDeque<>();
     private long streams;
     private boolean admitting;
 
@@ -37,9 +38,10 @@ final class StatusBudget {
 
     /** Asks for a status once there is room, and has it measured. */
     CompletableFuture<GroupStatus> run(
+ boolean ofAFlood,
             Supplier<CompletableFuture<GroupStatus>> ask,
             Function<GroupStatus, CompletableFuture<GroupStatus>> measure) {
-        return reserve().thenCompose(reserved -> {
+        return reserve(ofAFlood ? flooding : single).thenCompose(reserved -> {
             int[] counted = {Limits.STREAMS};
             return CompletableFuture.completedFuture(null)
                     .thenCompose(now -> ask.get())
@@ -52,7 +54,7 @@ final class StatusBudget {
         });
     }
 
-    private CompletableFuture<Void> reserve() {
+    private CompletableFuture<Void> reserve(ArrayDeque<CompletableFuture<Void>> waiting) {
         if (waiting.size() >= MOST_WAITING) {
             return CompletableFuture.failedFuture(refusal());
         }
@@ -80,8 +82,8 @@ final class StatusBudget {
             return;
         }
         admitting = true;
-        while (!waiting.isEmpty() && streams + Limits.STREAMS <= mostStreams) {
-            CompletableFuture<Void> next = waiting.remove();
+        while (!(single.isEmpty() && flooding.isEmpty()) && streams + Limits.STREAMS <= mostStreams) {
+            CompletableFuture<Void> next = (single.isEmpty() ? flooding : single).remove();
             streams += Limits.STREAMS;
             next.complete(null);
         }

@@ -1,8 +1,8 @@
 package braid.merge;
 
 /**
- * The memory against which a node's mergers give their shards full credit. One that finds no room starts with little
- * credit, and gets the rest when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
+ * The memory against which a node's mergers give their shards credit. One that finds no room has next to none,
+ * and gets more when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
  */
 final class CreditBudget {
     private final long limit;
@@ -14,9 +14,12 @@ final class CreditBudget {
         private long claimed;
         private long receivedLately;
 
-        /** Returns whether there was any room. The last claim may overdraw, or a very wide merger would never fit. */
-        boolean tryFor(long bytes) {
-            if (claimedByAll >= limit) {
+        /**
+         * Returns whether there was any room. A quarter is kept for modest claims. The last claim may overdraw, or a very wide
+         * merger would never fit.
+         */
+        boolean tryFor(long bytes, boolean modest) {
+            if (claimedByAll >= (modest ? limit : limit / 4 * 3)) {
                 return false;
             }
             granted = bytes;
@@ -26,10 +29,6 @@ final class CreditBudget {
 
         long bytes() {
             return claimed;
-        }
-
-        boolean isGranted() {
-            return granted > 0;
         }
 
         void onReceived(int bytes) {

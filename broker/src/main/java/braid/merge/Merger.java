@@ -37,13 +37,25 @@ import org.jspecify.annotations.Nullable;
  * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
  */
 public final class Merger implements PageSource {
-    private static final int SUBSCRIPTION_BYTES_IN_ALL = 1 << 20;
-    private static final int MIN_SUBSCRIPTION_BYTES = 64 << 10;
+    /** How much credit the shards have, by how much the node's {@link CreditBudget} could spare. */
+    private enum Grant {
+        /** Part of what any subscription takes. Most entries then wait their turn as {@link LargeEntries}. */
+        BARE(2 << 10, 1),
+        LEAN(64 << 10, 1 << 10),
+        FULL(1 << 20, 64 << 10);
 
-    /** The same two while the node has no room to {@link CreditBudget read ahead}. */
-    private static final int LEAN_BYTES_IN_ALL = 64 << 10;
+        private final int inAll;
+        private final int leastForAShard;
 
-    private static final int MIN_LEAN_BYTES = 1 << 10;
+        Grant(int inAll, int leastForAShard) {
+            this.inAll = inAll;
+            this.leastForAShard = leastForAShard;
+        }
+
+        int window(int shards) {
+            return Math.max(leastForAShard, inAll / shards);
+        }
+    }
 
     /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
     private static final int LARGE_PAGE_DIVISOR = 8;
@@ -69,6 +81,7 @@ public final class Merger implements PageSource {
     private final LargeEntries.Account largeEntries;
     private final CreditBudget.Claim readAhead;
 
+    private Grant grant = Grant.BARE;
     private Feed feed;
     private @Nullable HandOff handOff;
     private long lastHandOff;
@@ -142,9 +155,9 @@ public final class Merger implements PageSource {
                 + subscriptions.stream().mapToLong(ShardSubscription::held).sum();
     }
 
-    /** Returns how much more it holds than it could with lean windows. */
+    /** Returns how much it holds of what it has claimed. */
     long surplusBytes() {
-        return Math.max(0, Math.min(readAhead.bytes(), heldBytes()) - LEAN_BYTES_IN_ALL);
+        return Math.min(readAhead.bytes(), heldBytes());
     }
 
     /** Takes up the outcome of a proposal, and returns whether there was one. */
@@ -182,8 +195,8 @@ public final class Merger implements PageSource {
     void onNews(News news) {
         hasDateNotes |= news.dates() != null;
         boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
-        if (busy && !readAhead.isGranted() && claimFullWindows(subscriptions.size())) {
-            subscriptions.forEach(subscription -> subscription.widenTo(fullWindow(subscriptions.size())));
+        if (busy && claimMore(subscriptions.size())) {
+            subscriptions.forEach(subscription -> subscription.widenTo(grant.window(subscriptions.size())));
         }
         int weight = news.weight();
         readAhead.onReceived(weight);
@@ -241,7 +254,7 @@ public final class Merger implements PageSource {
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
         long earliestAt = lineage.at(position).earliestAt();
         int shards = partitions.size();
-        int window = claimFullWindows(shards) ? fullWindow(shards) : leanWindow(shards);
+        int window = (claimMore(shards) ? grant : Grant.BARE).window(shards);
         Stretch stretch =
                 new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
@@ -269,16 +282,14 @@ public final class Merger implements PageSource {
     }
 
     /** A window can fill again while its last contents are {@link #ready}, so it counts twice. */
-    private boolean claimFullWindows(int shards) {
-        return readAhead.tryFor(2L * shards * fullWindow(shards));
+    private boolean claim(Grant wanted, int shards) {
+        boolean granted = readAhead.tryFor(2L * shards * wanted.window(shards), wanted == Grant.LEAN);
+        grant = granted ? wanted : grant;
+        return granted;
     }
 
-    private static int fullWindow(int shards) {
-        return Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / shards);
-    }
-
-    private static int leanWindow(int shards) {
-        return Math.max(MIN_LEAN_BYTES, LEAN_BYTES_IN_ALL / shards);
+    private boolean claimMore(int shards) {
+        return (grant != Grant.FULL && claim(Grant.FULL, shards)) || (grant == Grant.BARE && claim(Grant.LEAN, shards));
     }
 
     private void advance() {
@@ -484,6 +495,7 @@ public final class Merger implements PageSource {
         ready.clear();
         largeEntries.clear();
         readAhead.clear();
+        grant = Grant.BARE;
         packing = false;
         stretches++;
     }

@@ -83,7 +83,7 @@ public final class Mergers {
         }
     }
 
-    /** Quiet mergers may all use their credit at once. The readers of those that are ended come back to lean ones. */
+    /** Quiet mergers may all use their credit at once. The readers of those that are ended come back to ones with little. */
     private void shed() {
         long room = context.host().heapBytes() / HELD_PART_OF_HEAP;
         if (readAhead.claimed() <= room) {

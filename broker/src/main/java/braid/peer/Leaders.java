@@ -1,5 +1,7 @@
 package braid.peer;
 
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.GroupProtocol.Sync;
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
@@ -52,8 +54,13 @@ public final class Leaders {
         this.peers = peers;
     }
 
-    /** Lets other nodes make their detours through this one. */
+    /** Lets other nodes make their detours through this one, and keeps a quarter of the calls for clients that ask little. */
     public void serve(Dispatcher dispatcher) {
+        dispatcher.checkFloodsBy(request -> {
+            if (!(request instanceof Sync || request instanceof Produce)) {
+                requireFewerThan(MAX_OPEN_CALLS / 4 * 3);
+            }
+        });
         dispatcher.serve(WhoLeads.class, (link, who) -> CompletableFuture.completedFuture(new Guess(of(who.shard()))));
         dispatcher.serve(PassRequest.class, (link, pass) -> {
             PeerProtocol.requireNode(link);
@@ -121,7 +128,11 @@ public final class Leaders {
 
     /** Throws while too many calls are open. A client's request that asks every shard checks this before it starts. */
     public void requireRoom() {
-        if (openCalls >= MAX_OPEN_CALLS) {
+        requireFewerThan(MAX_OPEN_CALLS);
+    }
+
+    private void requireFewerThan(int calls) {
+        if (openCalls >= calls) {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "This node is waiting for " + openCalls + " answers from shards.", 500);
         }

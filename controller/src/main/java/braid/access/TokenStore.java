@@ -63,7 +63,7 @@ final class TokenStore {
                         subject(request.token().name()), request.ticket(), draft -> create(draft, request.token())));
         editor.serve(
                 RevokeToken.class,
-                request -> editor.order(
+                request -> editor.orderUrgently(
                         subject(request.name()), request.ticket(), draft -> revoke(draft, request.name())));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
         editor.serve(DeclareFirstToken.class, first -> editor.edit(draft -> draft.put(FIRST, first.node(), first)));

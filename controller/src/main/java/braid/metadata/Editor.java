@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -54,10 +55,15 @@ public final class Editor {
     private final CatalogCopy catalog;
     private final RequestOrdering orders;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    /** These have every other turn, so that no flood of other changes keeps out what would end it. */
+    private final ArrayDeque<Runnable> urgent = new ArrayDeque<>();
+
     private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
     private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
     private @Nullable Restatement restatement;
+    private @Nullable CompletableFuture<Long> nextTicket;
     private boolean busy;
+    private boolean lastWasUrgent;
 
     /** Whether the last change was proposed and is not known to be applied or lost. */
     private boolean lastInDoubt;
@@ -68,7 +74,7 @@ public final class Editor {
         this.catalog = catalog;
         this.orders = new RequestOrdering(
                 catalog, () -> shards.led(Catalog.SHARD).replica().lastStamp());
-        serve(GetTicket.class, get -> inTurn(shard -> shard.close(Stamps.NONE)).thenApply(Ticket::new));
+        serve(GetTicket.class, get -> ticket().thenApply(Ticket::new));
         shards.observe(new Shards.Observer() {
             @Override
             public void onLeadership(Shard shard, boolean leading) {
@@ -121,10 +127,20 @@ public final class Editor {
 
     /** Makes an operator's change, unless one with a later ticket has been made about the same subject. */
     public CompletableFuture<Done> order(String subject, long ticket, Consumer<Draft> change) {
-        return edit(draft -> {
+        return order(waiting, subject, ticket, change);
+    }
+
+    /** Does the same ahead of other changes, for one that only the cluster's admins can ask for. */
+    public CompletableFuture<Done> orderUrgently(String subject, long ticket, Consumer<Draft> change) {
+        return order(urgent, subject, ticket, change);
+    }
+
+    private CompletableFuture<Done> order(Queue<Runnable> queue, String subject, long ticket, Consumer<Draft> change) {
+        return inTurn(queue, shard -> commit(shard, draft -> {
             change.accept(draft);
             orders.confirm(draft, subject, ticket);
-        });
+            return new Done();
+        }));
     }
 
     /** Returns whether a record is newer than the copy by which a node made its request, which may then be a late one. */
@@ -182,12 +198,29 @@ public final class Editor {
         }
     }
 
+    /** Any client may ask for tickets, so all who wait share one. */
+    private CompletableFuture<Long> ticket() {
+        CompletableFuture<Long> ticket = nextTicket;
+        if (ticket == null || ticket.isDone()) {
+            ticket = inTurn(urgent, shard -> {
+                nextTicket = null;
+                return shard.close(Stamps.NONE);
+            });
+            nextTicket = ticket;
+        }
+        return ticket;
+    }
+
     private <R> CompletableFuture<R> inTurn(Function<Shard, CompletableFuture<R>> step) {
-        if (waiting.size() >= MAX_WAITING) {
+        return inTurn(waiting, step);
+    }
+
+    private <R> CompletableFuture<R> inTurn(Queue<Runnable> queue, Function<Shard, CompletableFuture<R>> step) {
+        if (queue.size() >= MAX_WAITING) {
             return Futures.refused(ErrorCode.OVERLOADED, "The catalog has " + MAX_WAITING + " changes waiting.");
         }
         CompletableFuture<R> result = new CompletableFuture<>();
-        waiting.add(() -> Futures.whenDone(
+        queue.add(() -> Futures.whenDone(
                 context.loop(),
                 completedFuture(Catalog.SHARD)
                         .thenApply(shards::led)
@@ -263,7 +296,8 @@ public final class Editor {
     }
 
     private void runNext() {
-        Runnable next = waiting.poll();
+        lastWasUrgent = !urgent.isEmpty() && (waiting.isEmpty() || !lastWasUrgent);
+        Runnable next = (lastWasUrgent ? urgent : waiting).poll();
         busy = next != null;
         if (next != null) {
             next.run();

@@ -29,7 +29,7 @@ class MemoryTest {
     private static final int MANY = 1000;
     private static final int AT_ONCE = 50;
 
-    /** How many groups fit the small heap. */
+    /** How many groups fit the small heap. Each of two other nodes may admit one more. */
     private static final long ROOM = 352;
 
     private final Rig rig = new Rig(1, 48);
@@ -39,23 +39,27 @@ class MemoryTest {
     void aGroupThatTheHeapHasNoRoomForIsRefusedWhileTheOthersGoOn() {
         restartWith(SMALL_HEAP);
         long made = fill();
-        assertThat(made).isBetween(100L, MANY - 1L);
+        assertThat(made).isBetween(ROOM, ROOM + 2);
         rig.assertRefused(ErrorCode.TOO_LARGE, "heap of 16 MiB", create("late"));
 
         assertGoesOn("g0");
-        // Nodes pass the room by the groups of which they have yet to hear from each other.
-        rig.world.await(groups.list()).stream()
-                .limit(made - ROOM + 1)
-                .forEach(group -> rig.world.await(groups.drop(group.name())));
+        IntStream.rangeClosed(1, 3).forEach(number -> rig.world.await(groups.drop("g" + number)));
         rig.runFor(2000);
         rig.world.await(create("late"));
     }
 
     @Test
-    void nodesThatHaveHeardFromEachOtherPassTheRoomOnlyByTheGroupsThatComeAtOnce() {
-        restartWith(SMALL_HEAP);
+    void groupsThatGrowInSmallStepsFindAnEndToo() {
+        restartWith(4 << 20);
+        KafkaGroup stored = rig.world.await(write(KafkaGroup.NONE, 300_000));
+        int bytes = 300_000;
+        while (bytes < 523_000) {
+            bytes += 1000;
+            stored = rig.world.await(write(stored, bytes));
+        }
 
-        assertThat(fill(() -> rig.runFor(500))).isBetween(ROOM, ROOM + AT_ONCE);
+        rig.assertRefused(ErrorCode.TOO_LARGE, "larger heap", write(stored, bytes + 1000));
+        rig.world.await(write(stored, bytes + 10));
     }
 
     @Test
@@ -192,16 +196,11 @@ class MemoryTest {
 
     /** Asks for many groups, fifty at once, and returns how many were made. */
     private long fill() {
-        return fill(() -> {});
-    }
-
-    private long fill(Runnable betweenRounds) {
         long made = 0;
         for (int first = 0; first < MANY; first += AT_ONCE) {
             made += IntStream.range(first, first + AT_ONCE).mapToObj(number -> create("g" + number)).toList().stream()
                     .filter(this::isAdmitted)
                     .count();
-            betweenRounds.run();
         }
         return made;
     }

@@ -46,6 +46,7 @@ public final class Dispatcher {
     private final Map<Class<?>, BiFunction<Link, Message, CompletableFuture<? extends Message>>> servers =
             new HashMap<>();
     private Guard guard = new Guard() {};
+    private Consumer<Message> floodCheck = request -> {};
 
     /** Handles messages that want no reply. Throwing a {@link BraidException} closes the link. */
     public <M extends Message> void on(Class<M> type, BiConsumer<Link, M> handler) {
@@ -63,6 +64,11 @@ public final class Dispatcher {
     /** Sets the guard, which sees every message and request, also those that have no handler. */
     public void guard(Guard only) {
         guard = only;
+    }
+
+    /** Sets a check of each request with which a link {@linkplain Link#isFloodingWith floods}. It refuses by throwing. */
+    public void checkFloodsBy(Consumer<Message> check) {
+        floodCheck = check;
     }
 
     /** See {@link Guard#outage()}. */
@@ -86,6 +92,9 @@ public final class Dispatcher {
     }
 
     CompletableFuture<? extends Message> answer(Link link, Message request) {
+        if (link.isFloodingWith(request)) {
+            floodCheck.accept(request);
+        }
         return guard.answer(link, request, passed -> handlerOf(passed, servers).apply(link, passed));
     }
 

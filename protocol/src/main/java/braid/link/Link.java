@@ -1,5 +1,6 @@
 package braid.link;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Connection;
@@ -35,6 +36,8 @@ public final class Link {
     private static final long CALL_MICROS = 15_000_000;
     private static final int MAX_REQUESTS = 16_384;
 
+    private static final int MANY_OF_A_TYPE = 16;
+
     private record Call(long number, CompletableFuture<Message> reply, long deadline, boolean endsInDoubt) {}
 
     final Connection.Listener listener = new Events();
@@ -48,6 +51,7 @@ public final class Link {
     private final List<Consumer<BraidException>> closeListeners = new ArrayList<>();
     private final List<Consumer<BraidException>> doubtListeners = new ArrayList<>();
     private final List<Runnable> writableListeners = new ArrayList<>();
+    private final Map<Class<?>, Integer> openByType = new HashMap<>();
     private @Nullable Connection connection;
     private @Nullable Hello remote;
     private @Nullable BraidException closed;
@@ -170,6 +174,11 @@ public final class Link {
     /** Returns whether a request sent on this link still waits for its reply. */
     public boolean hasCalls() {
         return !calls.isEmpty();
+    }
+
+    /** Returns whether a client has many such requests in flight. What a node is short of goes to the others first. */
+    public boolean isFloodingWith(Message request) {
+        return node() == LinkProtocol.CLIENT && openByType.getOrDefault(request.getClass(), 0) > MANY_OF_A_TYPE;
     }
 
     /** Calls back once when the link closes, for whatever reason, and never from inside this call. */
@@ -362,7 +371,10 @@ public final class Link {
             return;
         }
         requestsOpen++;
+        Class<?> type = request.getClass();
+        openByType.merge(type, 1, Integer::sum);
         Consumer<Message> reply = message -> {
+            openByType.merge(type, -1, Integer::sum);
             requestsOpen--;
             send(-call, message);
         };

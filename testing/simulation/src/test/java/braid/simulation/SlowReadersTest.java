@@ -39,7 +39,7 @@ class SlowReadersTest extends Story {
 
         readEverythingSlowly();
 
-        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
+        assertThat(mostHeld).isBetween(1L << 20, HEAP / 2);
     }
 
     @Test
@@ -72,17 +72,17 @@ class SlowReadersTest extends Story {
     void aBurstOnQuietFeedsKeepsWithinTheHeapThoughAShardHasJustStalled() {
         burstBesideAStalledShard();
 
-        assertThat(mostHeld).isBetween(1L << 20, RINGS + HEAP / 2);
+        assertThat(mostHeld).isBetween(1L << 20, HEAP / 2);
         readEverythingSlowly();
     }
 
-    @ExpectedToFail
+    @Test
     void andSoDoesItsSlowReadersCatchingUp() {
         burstBesideAStalledShard();
 
         readEverythingSlowly();
 
-        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isBetween(1L << 20, RINGS + HEAP / 2);
+        assertThat(mostHeld).isBetween(1L << 20, HEAP / 2);
     }
 
     private void burstBesideAStalledShard() {
@@ -104,18 +104,15 @@ class SlowReadersTest extends Story {
         stalled.forEach(node -> node.host.resume());
     }
 
-    @ExpectedToFail
+    @Test
     void readersOfOverAThousandFeedsKeepWithinTheHeap() {
         startWithSmallHeaps(1);
         writeHistory(20, 30_000);
         openReaders(1_500);
 
-        for (int round = 0; round < 5; round++) {
-            poll();
-            watchFor(300);
-        }
+        readEverythingSlowly();
 
-        assertThat(mostHeld).as(ExpectedToFail.SYMPTOM).isLessThan(HEAP);
+        assertThat(mostHeld).isLessThan(HEAP / 2);
     }
 
     private void writeHistory(int changes, int bytes) {
