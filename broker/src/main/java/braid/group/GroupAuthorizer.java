@@ -1,5 +1,9 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.KafkaOffset;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
@@ -28,6 +32,7 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
     void check(@Nullable GroupRecord group) {
         boolean manages = request instanceof SeekGroup || request instanceof DropGroup;
         if (token == null
+                || (isOfFrontends() && group != null)
                 || (request instanceof ShowGroup && token.mayEverywhere(Level.SEE))
                 || ((manages || request instanceof GetGroupTicket) && token.mayEverywhere(Level.ADMIN))) {
             return;
@@ -41,27 +46,63 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
             throw forbidden("has no owner, so only a token with --admin '*' may move or drop it.");
         }
         // An owner's tokens share a Kafka group, and each may read other topics of it.
-        boolean needsAll = group != null && !(owned && group.kind() == Kind.KAFKA);
+        boolean isShared = group != null && owned && group.kind() == Kind.KAFKA && !manages;
+        List<String> feeds = feedsOf(group);
         if (!token.maySomewhere(Level.READ)
-                || (group != null && needsAll && !feedsOf(group).stream().allMatch(this::mayRead))) {
+                || !(isShared ? mayReadAny(feeds) : feeds.stream().allMatch(this::mayRead))) {
             throw notAReader();
         }
     }
 
-    /** Throws unless the request may make this Kafka group. One of Connect's workers names no topic. */
-    void checkNew(GroupRecord group) {
-        List<String> feeds = feedsOf(group);
-        if (!feeds.isEmpty() && feeds.stream().noneMatch(this::mayRead)) {
+    /** Throws unless the request may make this Kafka group, or change it so. */
+    void checkWrite(@Nullable GroupRecord before, GroupRecord after) {
+        if ((before == null && !mayReadAny(feedsOf(after))) || !closedOffsetsOf(before).equals(closedOffsetsOf(after))) {
             throw notAReader();
         }
+    }
+
+    /** Gives a group from before security to the first owner that changes it. An admin of the cluster takes none. */
+    @Nullable
+    GroupRecord adopting(@Nullable GroupRecord before, @Nullable GroupRecord after) {
+        return token != null
+                        && !token.mayEverywhere(Level.ADMIN)
+                        && !isOfFrontends()
+                        && after != null
+                        && after.owner().isEmpty()
+                        && !after.equals(before)
+                ? after.withOwner(token.owner())
+                : after;
+    }
+
+    /** A Kafka frontend stores a group in its own name if that needs the rights of several of its callers. */
+    private boolean isOfFrontends() {
+        return token != null && token.name().equals(Token.FRONTENDS);
+    }
+
+    /** Returns the offsets in topics that the token may not read. A reading dates those of earlier releases. */
+    private Set<KafkaOffset> closedOffsetsOf(@Nullable GroupRecord group) {
+        return group == null || token == null
+                ? Set.of()
+                : group.kafka().offsets().stream()
+                        .filter(offset -> !mayRead(offset.feed()))
+                        .map(offset -> offset.withUncheckedAt(0))
+                        .collect(Collectors.toSet());
+    }
+
+    /** The group of Connect's workers names no topic. */
+    private boolean mayReadAny(List<String> feeds) {
+        return feeds.isEmpty() || feeds.stream().anyMatch(this::mayRead);
     }
 
     private boolean mayRead(String feed) {
         return token == null || token.may(Level.READ, feed);
     }
 
-    private List<String> feedsOf(GroupRecord group) {
-        return group.summary(request.group()).feeds();
+    private List<String> feedsOf(@Nullable GroupRecord group) {
+        return group == null
+                ? List.of()
+                : Stream.concat(group.summary(request.group()).feeds().stream(), group.kafka().begun().stream())
+                        .toList();
     }
 
     private BraidException notAReader() {

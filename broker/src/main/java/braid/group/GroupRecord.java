@@ -147,6 +147,10 @@ record GroupRecord(
                 .with(uncommitted().ofOnly(others));
     }
 
+    GroupRecord withOwner(String other) {
+        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor);
+    }
+
     GroupRecord withSeats(List<Seat> others) {
         return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor);
     }

@@ -186,11 +186,9 @@ final class Requests {
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
                             group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.stops);
+                    permit.checkWrite(group, next);
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
-                    if (group == null) {
-                        permit.checkNew(next);
-                    }
                     return group == null ? coordinator.ifInTime(write.ticket(), null, next) : next;
                 })
                 .thenApply(done -> {

@@ -14,7 +14,7 @@ public record Security(Token first, Token frontends, String certificate) {
     public static Security of(String firstHash, String frontendsHash) {
         return new Security(
                 Token.forEverything(Token.FIRST, firstHash, Level.ADMIN),
-                Token.forEverything("(doors)", frontendsHash, Level.READ),
+                Token.forEverything(Token.FRONTENDS, frontendsHash, Level.READ),
                 "");
     }
 

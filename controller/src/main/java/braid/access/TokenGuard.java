@@ -23,7 +23,6 @@ import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
-import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
@@ -226,9 +225,9 @@ final class TokenGuard implements Access {
             return new GroupList(
                     all.groups().stream()
                             .filter(group -> group.owner().equals(token.owner()))
+                            .filter(group -> group.feeds().isEmpty()
+                                    || group.feeds().stream().anyMatch(feed -> token.may(Level.SEE, feed)))
                             .map(group -> withVisibleFeeds(token, group))
-                            .filter(group ->
-                                    group.kind() == Kind.KAFKA || !group.feeds().isEmpty())
                             .toList(),
                     all.nextShard());
         }

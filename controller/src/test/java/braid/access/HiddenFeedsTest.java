@@ -121,6 +121,58 @@ final class HiddenFeedsTest {
     }
 
     @Test
+    void norItsKafkaGroup() {
+        KafkaGroup made = world.await(make(holderOf("a", "team", Level.READ, "wages"), withOffsetsIn("wages")));
+
+        BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
+        assertThat(isForbidden(colleague.call(new ReadKafkaGroup("free")))).isTrue();
+        assertThat(isForbidden(colleague.call(new WriteKafkaGroup("free", made, GroupTicket.NONE))))
+                .isTrue();
+        assertThat(isForbidden(colleague.groups().show("free"))).isTrue();
+        assertThat(isForbidden(colleague.groups().drop("free"))).isTrue();
+        assertThat(world.await(colleague.groups().list())).isEmpty();
+    }
+
+    @Test
+    void aReaderOfSomeOfAKafkaGroupsTopicsChangesOnlyTheirOffsets() {
+        BraidClient ofAll = holderOf("a", "team", Level.READ, "*");
+        long revision = world.await(make(ofAll, withOffsetsIn("orders", "wages"))).revision();
+
+        BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
+        assertThat(isForbidden(make(colleague, withOffsetsIn("orders").at(revision)))).isTrue();
+        assertThat(isForbidden(colleague.groups().drop("free"))).isTrue();
+        world.await(make(colleague, withOffsetsIn("wages").at(revision)));
+        world.await(ofAll.groups().drop("free"));
+    }
+
+    @Test
+    void aGroupWithNoOwnerGoesToTheFirstThatChangesItButNotToAnAdmin() {
+        BraidClient team = readerOf("wages");
+        BraidClient other = holderOf("other", "other", Level.READ, "wages");
+        world.await(other.groups().checkpoints("billing", "wages", null));
+        world.await(other.call(new ReadKafkaGroup("payroll")));
+        int feed = world.await(team.describe("wages")).id();
+        long id = 0;
+        for (BraidClient user : List.of(admin, team)) {
+            Member member = new Member(++id, "worker" + id, Choice.AUTOMATIC, 60_000);
+            world.await(user.groups()
+                    .change("billing", ticket -> new Join("billing", feed, Kind.CHECKPOINTS, member, null, ticket)));
+            stored = world.await(user.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)));
+        }
+
+        assertThat(world.await(admin.groups().list())).map(group -> group.owner()).containsExactly("wages", "wages");
+        assertThat(isForbidden(other.groups().checkpoints("billing", "wages", null))).isTrue();
+        assertThat(isForbidden(other.call(new ReadKafkaGroup("payroll")))).isTrue();
+    }
+
+    private KafkaGroup withOffsetsIn(String... topics) {
+        List<KafkaOffset> offsets = Arrays.stream(topics)
+                .map(topic -> new KafkaOffset(topic, 0, 0, "", world.await(admin.describe(topic)).identity()))
+                .toList();
+        return new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
+    }
+
+    @Test
     void onlyAReaderOfItsTopicsMakesAKafkaGroup() {
         KafkaMember member = new KafkaMember("consumer", List.of(new KafkaPartition("wages", 0)), 0);
         KafkaGroup group = new KafkaGroup(0, List.of(member), List.of(), Bytes.EMPTY);

@@ -18,6 +18,12 @@ public record Token(String name, String owner, String hash, List<Right> rights, 
     /** The name of the token in the nodes' own files. The catalog has no record of it until it is revoked. */
     public static final String FIRST = "first";
 
+    /** The name of the token of a node's own frontends. No other can have it. */
+    public static final String FRONTENDS = "(doors)";
+
+    /** Stands for every client of a cluster without security. */
+    public static final Token ANYONE = forEverything("", "", Level.ADMIN);
+
     /** Returns a token that is its own owner, with one right on every table and feed. */
     public static Token forEverything(String name, String hash, Level level) {
         return new Token(name, name, hash, List.of(new Right(level, Right.EVERY_NAME)), false);

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.Token;
 import braid.host.Loop;
 import braid.host.real.ConnectionLimit;
 import braid.host.real.MemoryBudget;
@@ -47,8 +48,8 @@ final class Broker {
         this.budget = context.budget();
         this.allocator = allocator;
         this.apis = new Apis(context.isSecured());
-        this.own = new Caller(context, context.ownToken(), "");
-        this.callers = new Callers<>(context, (token, owner) -> new Caller(context, token, owner));
+        this.own = new Caller(context, context.ownToken(), Token.ANYONE);
+        this.callers = new Callers<>(context, (secret, token) -> new Caller(context, secret, token));
         this.lookups = new Lookups(budget);
         this.inflow = new ReadThrottle(budget);
         this.startedAt = loop.nowMicros();

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import braid.model.Right.Level;
+import braid.model.Token;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -47,9 +49,7 @@ final class Caller implements Callers.Caller {
     final Outages outages;
     final StoppedReaders stoppedReaders;
     final String owner;
-
-    /** Whether the cluster has let it read a group. Until then it must not use one that another token has brought into memory. */
-    boolean mayUseGroups;
+    final Token identity;
 
     private final FrontendContext context;
     private final Loop loop;
@@ -62,9 +62,10 @@ final class Caller implements Callers.Caller {
 
     private final Map<Describe, CompletableFuture<Feed>> describing = new HashMap<>();
 
-    Caller(FrontendContext context, String token, String owner) {
+    Caller(FrontendContext context, String token, Token identity) {
         this.context = context;
-        this.owner = owner;
+        this.owner = identity.owner();
+        this.identity = identity;
         this.loop = context.loop();
         this.nodeAddress = context.nodeAddress();
         this.client = context.client(token).timeout(CALL_TIMEOUT).build();
@@ -80,6 +81,11 @@ final class Caller implements Callers.Caller {
     public void close() {
         client.abort();
         sender.close();
+    }
+
+    /** For what a frontend does to a group that several tokens share. The node checks all else. */
+    boolean mayRead(String topic) {
+        return identity.may(Level.READ, topic);
     }
 
     /** Finds the feed behind a topic. */

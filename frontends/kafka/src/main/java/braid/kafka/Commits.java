@@ -103,8 +103,13 @@ final class Commits {
             OffsetDeleteResponseTopic ofTopic = new OffsetDeleteResponseTopic().setName(topic.name());
             reply.topics().add(ofTopic);
             for (var asked : topic.partitions()) {
-                ofTopic.partitions().add(new OffsetDeleteResponsePartition().setPartitionIndex(asked.partitionIndex()));
-                partitions.add(new TopicPartition(topic.name(), asked.partitionIndex()));
+                var answer = new OffsetDeleteResponsePartition().setPartitionIndex(asked.partitionIndex());
+                ofTopic.partitions().add(answer);
+                if (call.caller().mayRead(topic.name())) {
+                    partitions.add(new TopicPartition(topic.name(), asked.partitionIndex()));
+                } else {
+                    answer.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+                }
             }
         }
         Function<Errors, OffsetDeleteResponseData> refuse =
@@ -129,6 +134,10 @@ final class Commits {
             OffsetCommitRequestPartition asked,
             OffsetCommitResponsePartition answer) {
         String metadata = Objects.requireNonNullElse(asked.committedMetadata(), "");
+        if (!call.caller().mayRead(topic)) {
+            answer.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+            return completedFuture(Optional.empty());
+        }
         if (metadata.length() > MAX_METADATA_CHARS) {
             answer.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
             return completedFuture(Optional.empty());

@@ -49,7 +49,7 @@ final class KafkaCoordinator {
     CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {
         Key key = new Key(caller.owner, name);
         StoredGroup known = groups.get(key);
-        if (known != null && caller.mayUseGroups && !known.hasFailed() && !known.isIdle()) {
+        if (known != null && known.hasAdmitted(caller) && !known.hasFailed() && !known.isIdle()) {
             return CompletableFuture.completedFuture(known);
         }
         return directory
@@ -57,7 +57,6 @@ final class KafkaCoordinator {
                 .thenCompose(brokers -> directory.coordinates(name)
                         ? caller.client.call(new ReadKafkaGroup(name))
                         : CompletableFuture.failedFuture(elsewhere()))
-                .whenComplete((record, refusal) -> caller.mayUseGroups |= refusal == null)
                 .thenCompose(record -> ticketFor(caller, name, record)
                         .thenApply(ticket -> groups.compute(key, (same, present) -> {
                             if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {
@@ -67,8 +66,9 @@ final class KafkaCoordinator {
                                 present.close();
                             }
                             return new StoredGroup(
-                                    loop, broker.context::newShare, caller.client, broker.own, name, record, ticket);
-                        })));
+                                    loop, broker.context::newShare, caller, broker.own, name, record, ticket);
+                        })))
+                .thenApply(stored -> stored.admit(caller));
     }
 
     /** A group that exists is guarded by its revision. */

@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import braid.model.Right;
+import java.util.stream.Stream;
+import java.util.HashSet;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -47,13 +50,18 @@ final class StoredGroup {
     final Group group;
 
     private final Loop loop;
-    private final BraidClient client;
+    private final Caller opener;
     private final Caller own;
     private final String name;
     private final GroupTicket ticket;
     private final MemoryBudget.Share memory;
     private final Queue<Map.Entry<String, Integer>> unwatched = new ArrayDeque<>();
     private final Map<TopicPartition, KafkaOffset> offsets = new LinkedHashMap<>();
+
+    /** The hashes of the tokens that the cluster has let read the group. */
+    private final Set<String> admitted = new HashSet<>();
+
+    private boolean exceedsOpener;
     private long revision;
     private List<KafkaMember> members;
     private Bytes state;
@@ -71,14 +79,14 @@ final class StoredGroup {
     StoredGroup(
             Loop loop,
             Function<Runnable, MemoryBudget.Share> newShare,
-            BraidClient client,
+            Caller opener,
             Caller own,
             String name,
             KafkaGroup stored,
             GroupTicket ticket) {
         this.ticket = ticket;
         this.loop = loop;
-        this.client = client;
+        this.opener = opener;
         this.own = own;
         this.name = name;
         this.revision = stored.revision();
@@ -88,7 +96,17 @@ final class StoredGroup {
         Generation last = Generation.decode(stored.state());
         this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
         this.memory = newShare.apply(this::close);
+        this.exceedsOpener = hasTopicsClosedToOpener();
         weigh();
+    }
+
+    StoredGroup admit(Caller caller) {
+        admitted.add(caller.identity.hash());
+        return this;
+    }
+
+    boolean hasAdmitted(Caller caller) {
+        return admitted.contains(caller.identity.hash());
     }
 
     CompletableFuture<JoinGroupResponseData> join(
@@ -190,7 +208,7 @@ final class StoredGroup {
         }
         nextKeepMicros = loop.nowMicros() + KEEP_MICROS;
         long kept = revision;
-        Futures.whenDone(loop, client.call(new KeepKafkaGroup(name)), done -> {}, refusal -> {
+        Futures.whenDone(loop, storer().call(new KeepKafkaGroup(name)), done -> {}, refusal -> {
             if (!refusal.isRetryable() && revision == kept && !writing && failure == null) {
                 close();
             }
@@ -227,6 +245,17 @@ final class StoredGroup {
 
     Optional<String> whyClosed() {
         return Optional.ofNullable(failure).map(BraidException::getMessage);
+    }
+
+    /** Once a group has had topics that the token which opened it may not read, the frontend stores it in its own name. */
+    private BraidClient storer() {
+        exceedsOpener = exceedsOpener || hasTopicsClosedToOpener();
+        return exceedsOpener && exists() ? own.client : opener.client;
+    }
+
+    private boolean hasTopicsClosedToOpener() {
+        return !opener.mayRead(Right.EVERY_NAME) && !Stream.concat(offsets.keySet().stream().map(TopicPartition::topic), group.begun().stream())
+                .allMatch(opener::mayRead);
     }
 
     private void weigh() {
@@ -327,7 +356,7 @@ final class StoredGroup {
         lastWrite = written;
         Futures.whenDone(
                 loop,
-                forgetDroppedIfLarge().thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket))),
+                forgetDroppedIfLarge().thenCompose(tidy -> storer().call(new WriteKafkaGroup(name, toRecord(), ticket))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

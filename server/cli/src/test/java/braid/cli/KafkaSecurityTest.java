@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,7 +178,7 @@ final class KafkaSecurityTest extends SecuredFixture {
             member.commitSync();
 
             assertThatThrownBy(() -> elsewhere.committed(member.assignment()))
-                    .isInstanceOf(TopicAuthorizationException.class);
+                    .isInstanceOf(GroupAuthorizationException.class);
             writing.subscribe(List.of("wages"));
             assertThatThrownBy(() -> {
                         while (true) {
@@ -186,6 +187,39 @@ final class KafkaSecurityTest extends SecuredFixture {
                         }
                     })
                     .isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    /** So it is while a team's token is replaced by one that reads a further topic. */
+    @Test
+    void tokensWithDifferentTopicsShareAGroupAndDeleteOnlyTheirOwnOffsets() throws Exception {
+        Map<String, Object> group = Map.of("group.id", "shared");
+        String narrow = cluster.token("pair", List.of(new Right(Level.READ, "orders"), new Right(Level.SEE, "wages"))).secret();
+        String wide = cluster.token("pair", List.of(new Right(Level.READ, "*"))).secret();
+        try (var first = consumer(narrow, group);
+                var second = consumer(wide, group)) {
+            first.subscribe(List.of("orders"));
+            firstValue(first);
+            first.commitSync();
+            second.subscribe(List.of("wages"));
+            while (second.poll(Duration.ofMillis(100)).isEmpty()) {
+                first.poll(Duration.ofMillis(100));
+            }
+            second.commitSync();
+        }
+        TopicPartition own = new TopicPartition("orders", 0);
+        TopicPartition closed = new TopicPartition("wages", 0);
+        try (var ofOrders = Admin.create(settings(narrow, Map.of()));
+                var ofAll = Admin.create(settings(wide, Map.of()))) {
+            var deletion = ofOrders.deleteConsumerGroupOffsets("shared", Set.of(own, closed));
+
+            deletion.partitionResult(own).get();
+            assertThatThrownBy(deletion.partitionResult(closed)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(ofOrders.deleteConsumerGroups(List.of("shared")).all()::get)
+                    .hasCauseInstanceOf(GroupAuthorizationException.class);
+            assertThat(ofAll.listConsumerGroupOffsets("shared").partitionsToOffsetAndMetadata().get())
+                    .containsKey(closed)
+                    .doesNotContainKey(own);
         }
     }
 

@@ -238,12 +238,13 @@ final class NativeSecurityTest extends SecuredFixture {
 
     @Test
     void aGroupShowsNoLagOfAFeedThatTheTokenCannotRead() {
-        BraidClient team = cluster.connect(cluster.token(Level.READ, "orders"));
+        BraidClient team = cluster.connect(cluster.token("mixers", List.of(new Right(Level.READ, "orders"))));
+        BraidClient ofAll = cluster.connect(cluster.token("mixers", List.of(new Right(Level.READ, "*"))));
         List<KafkaOffset> offsets = Stream.of("orders", "wages")
                 .map(name -> new KafkaOffset(
                         name, 0, 0, "", cluster.admin.describe(name).join().identity()))
                 .toList();
-        team.groups()
+        ofAll.groups()
                 .change(
                         "mixed",
                         ticket -> new WriteKafkaGroup(
@@ -256,7 +257,7 @@ final class NativeSecurityTest extends SecuredFixture {
         assertThat(team.groups().show("mixed").join().streams())
                 .extracting(StreamStatus::feed)
                 .containsOnly("orders");
-        team.groups().drop("mixed").join();
+        ofAll.groups().drop("mixed").join();
     }
 
     @Test

@@ -48,12 +48,12 @@ public final class Callers<C extends Callers.Caller> {
 
     private final FrontendContext context;
     private final Loop loop;
-    private final BiFunction<String, String, C> opener;
+    private final BiFunction<String, Token, C> opener;
     private final Map<String, Holder> byHash = new HashMap<>();
     private int unchecked;
 
-    /** {@code opener} takes a token's secret and its owner, which are both empty in a cluster without security. */
-    public Callers(FrontendContext context, BiFunction<String, String, C> opener) {
+    /** {@code opener} takes a token's secret, and what the cluster knows of it. */
+    public Callers(FrontendContext context, BiFunction<String, Token, C> opener) {
         this.context = context;
         this.loop = context.loop();
         this.opener = opener;
@@ -166,7 +166,7 @@ public final class Callers<C extends Callers.Caller> {
         private void onAccepted(Identity identity) {
             if (!caller.isDone()) {
                 name = identity.token().name();
-                caller.complete(opener.apply(secret, identity.token().owner()));
+                caller.complete(opener.apply(secret, identity.token()));
             }
         }
 
