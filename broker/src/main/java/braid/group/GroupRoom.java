@@ -159,11 +159,11 @@ final class GroupRoom implements Shards.Observer {
         return after.all == 0 || (before.all > 0 && after.all - before.all <= SLIGHT_BYTES);
     }
 
-    /** Shards that have no leader count as having one. */
+    /** Returns how many other nodes may lead this one's shards. */
     private long otherLeaders() {
         return shards.all().stream()
                 .filter(shard -> shard.id() != Catalog.SHARD)
-                .mapToInt(shard -> shard.replica().leader())
+                .flatMap(shard -> context.catalog().replicasOf(shard.id()).stream())
                 .filter(leader -> leader != context.self())
                 .distinct()
                 .count();

@@ -50,6 +50,15 @@ public final class Editor {
 
     private record Restatement(long stamp, Consumer<Draft> change) {}
 
+    private final class TicketRound {
+        int askers;
+
+        final CompletableFuture<Long> first = inTurn(urgent, shard -> {
+            nextTickets = null;
+            return shard.close(shard.replica().lastStamp() + askers).thenApply(last -> last - askers + 1);
+        });
+    }
+
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -61,7 +70,7 @@ public final class Editor {
     private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
     private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
     private @Nullable Restatement restatement;
-    private @Nullable CompletableFuture<Long> nextTicket;
+    private @Nullable TicketRound nextTickets;
     private boolean busy;
     private boolean lastWasUrgent;
 
@@ -198,17 +207,15 @@ public final class Editor {
         }
     }
 
-    /** Any client may ask for tickets, so all who wait share one. */
+    /** Any client may ask for tickets, so all who wait share a turn. Each gets its own of the stamps that the turn's entry passes. */
     private CompletableFuture<Long> ticket() {
-        CompletableFuture<Long> ticket = nextTicket;
-        if (ticket == null || ticket.isDone()) {
-            ticket = inTurn(urgent, shard -> {
-                nextTicket = null;
-                return shard.close(Stamps.NONE);
-            });
-            nextTicket = ticket;
+        TicketRound round = nextTickets;
+        if (round == null || round.first.isDone()) {
+            round = new TicketRound();
+            nextTickets = round;
         }
-        return ticket;
+        int place = round.askers++;
+        return round.first.thenApply(first -> first + place);
     }
 
     private <R> CompletableFuture<R> inTurn(Function<Shard, CompletableFuture<R>> step) {
