@@ -1,20 +1,20 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.KafkaOffset;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.ToGroup;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,8 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
 
     /** Throws unless the request may make this Kafka group, or change it so. */
     void checkWrite(@Nullable GroupRecord before, GroupRecord after) {
-        if ((before == null && !mayReadAny(feedsOf(after))) || !closedOffsetsOf(before).equals(closedOffsetsOf(after))) {
+        if ((before == null && !mayReadAny(feedsOf(after)))
+                || !closedOffsetsOf(before).equals(closedOffsetsOf(after))) {
             throw notAReader();
         }
     }

@@ -1,6 +1,5 @@
 package braid.group;
 
-import java.util.concurrent.CompletableFuture;
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -14,6 +13,7 @@ import braid.wire.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

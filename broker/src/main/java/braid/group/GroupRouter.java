@@ -86,7 +86,7 @@ public final class GroupRouter {
         context.dispatcher().serve(type, (link, request) -> {
             context.leaders().requireRoom();
             return measurings.run(
- link.isFloodingWith(request),
+                    link.isFloodingWith(request),
                     () -> this.<GroupStatus, Q>forward(link, request),
                     status -> Statuses.measured(status, new LagMeter(context), context.catalog()));
         });

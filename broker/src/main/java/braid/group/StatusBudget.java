@@ -38,7 +38,7 @@ final class StatusBudget {
 
     /** Asks for a status once there is room, and has it measured. */
     CompletableFuture<GroupStatus> run(
- boolean ofAFlood,
+            boolean ofAFlood,
             Supplier<CompletableFuture<GroupStatus>> ask,
             Function<GroupStatus, CompletableFuture<GroupStatus>> measure) {
         return reserve(ofAFlood ? flooding : single).thenCompose(reserved -> {

@@ -1,7 +1,5 @@
 package braid.peer;
 
-import braid.protocol.KafkaProtocol.Produce;
-import braid.protocol.GroupProtocol.Sync;
 import braid.catalog.Catalog;
 import braid.host.Loop;
 import braid.link.Dispatcher;
@@ -12,6 +10,8 @@ import braid.model.Words;
 import braid.peer.PeerProtocol.Guess;
 import braid.peer.PeerProtocol.PassRequest;
 import braid.peer.PeerProtocol.WhoLeads;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.KafkaProtocol.Produce;
 import braid.wire.Message;
 import java.util.HashMap;
 import java.util.HashSet;

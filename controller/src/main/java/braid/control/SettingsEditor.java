@@ -56,7 +56,8 @@ final class SettingsEditor {
         editor.serve(PreviewSettings.class, this::preview);
         editor.serve(
                 ChangeSettings.class,
-                change -> editor.orderUrgently("the cluster's settings", change.ticket(), draft -> change(draft, change))
+                change -> editor.orderUrgently(
+                                "the cluster's settings", change.ticket(), draft -> change(draft, change))
                         .thenApply(done -> {
                             LOG.info(
                                     "The cluster now has {}",

@@ -1,6 +1,5 @@
 package braid.metadata;
 
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -31,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -145,11 +145,13 @@ public final class Editor {
     }
 
     private CompletableFuture<Done> order(Queue<Runnable> queue, String subject, long ticket, Consumer<Draft> change) {
-        return inTurn(queue, shard -> commit(shard, draft -> {
-            change.accept(draft);
-            orders.confirm(draft, subject, ticket);
-            return new Done();
-        }));
+        return inTurn(
+                queue,
+                shard -> commit(shard, draft -> {
+                    change.accept(draft);
+                    orders.confirm(draft, subject, ticket);
+                    return new Done();
+                }));
     }
 
     /** Returns whether a record is newer than the copy by which a node made its request, which may then be a late one. */

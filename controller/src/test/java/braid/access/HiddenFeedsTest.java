@@ -136,10 +136,12 @@ final class HiddenFeedsTest {
     @Test
     void aReaderOfSomeOfAKafkaGroupsTopicsChangesOnlyTheirOffsets() {
         BraidClient ofAll = holderOf("a", "team", Level.READ, "*");
-        long revision = world.await(make(ofAll, withOffsetsIn("orders", "wages"))).revision();
+        long revision =
+                world.await(make(ofAll, withOffsetsIn("orders", "wages"))).revision();
 
         BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
-        assertThat(isForbidden(make(colleague, withOffsetsIn("orders").at(revision)))).isTrue();
+        assertThat(isForbidden(make(colleague, withOffsetsIn("orders").at(revision))))
+                .isTrue();
         assertThat(isForbidden(colleague.groups().drop("free"))).isTrue();
         world.await(make(colleague, withOffsetsIn("wages").at(revision)));
         world.await(ofAll.groups().drop("free"));
@@ -160,14 +162,18 @@ final class HiddenFeedsTest {
             stored = world.await(user.call(new WriteKafkaGroup("payroll", stored, GroupTicket.NONE)));
         }
 
-        assertThat(world.await(admin.groups().list())).map(group -> group.owner()).containsExactly("wages", "wages");
-        assertThat(isForbidden(other.groups().checkpoints("billing", "wages", null))).isTrue();
+        assertThat(world.await(admin.groups().list()))
+                .map(group -> group.owner())
+                .containsExactly("wages", "wages");
+        assertThat(isForbidden(other.groups().checkpoints("billing", "wages", null)))
+                .isTrue();
         assertThat(isForbidden(other.call(new ReadKafkaGroup("payroll")))).isTrue();
     }
 
     private KafkaGroup withOffsetsIn(String... topics) {
         List<KafkaOffset> offsets = Arrays.stream(topics)
-                .map(topic -> new KafkaOffset(topic, 0, 0, "", world.await(admin.describe(topic)).identity()))
+                .map(topic -> new KafkaOffset(
+                        topic, 0, 0, "", world.await(admin.describe(topic)).identity()))
                 .toList();
         return new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
     }

@@ -1,11 +1,10 @@
 package braid.group;
 
-import braid.group.CoordinatorProtocol.Forward;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.client.Start;
+import braid.group.CoordinatorProtocol.Forward;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
@@ -15,11 +14,12 @@ import braid.link.Links;
 import braid.link.Request;
 import braid.protocol.AdminProtocol.DrainNode;
 import braid.protocol.AdminProtocol.GetTicket;
-import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.ShowGroup;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A client keeps thousands of requests of one kind in flight on node 0, through which an operator must still get. */
@@ -101,7 +101,10 @@ class FloodTest {
 
     private static void repeat(SimHost host, Link link, Request<?> request) {
         Runnable again = () -> repeat(host, link, request);
-        Futures.whenDone(host.loop(), link.call(request), answer -> again.run(), refusal -> host.loop()
-                .schedule(50_000, again));
+        Futures.whenDone(
+                host.loop(),
+                link.call(request),
+                answer -> again.run(),
+                refusal -> host.loop().schedule(50_000, again));
     }
 }

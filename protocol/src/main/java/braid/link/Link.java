@@ -1,6 +1,5 @@
 package braid.link;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Connection;
@@ -12,6 +11,7 @@ import braid.model.ErrorCode;
 import braid.wire.Envelope;
 import braid.wire.Message;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

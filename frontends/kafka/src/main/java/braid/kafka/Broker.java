@@ -1,11 +1,11 @@
 package braid.kafka;
 
-import braid.model.Token;
 import braid.host.Loop;
 import braid.host.real.ConnectionLimit;
 import braid.host.real.MemoryBudget;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Token;
 import braid.server.Callers;
 import braid.server.FrontendContext;
 import io.netty.buffer.ByteBufAllocator;

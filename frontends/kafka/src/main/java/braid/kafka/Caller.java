@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import braid.model.Right.Level;
-import braid.model.Token;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -11,6 +9,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Right.Level;
+import braid.model.Token;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;

@@ -1,13 +1,11 @@
 package braid.kafka;
 
-import braid.model.Right;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Right;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
@@ -18,6 +16,7 @@ import braid.protocol.KafkaChecks.StampBarrier;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.jspecify.annotations.Nullable;
@@ -254,8 +254,9 @@ final class StoredGroup {
     }
 
     private boolean hasTopicsClosedToOpener() {
-        return !opener.mayRead(Right.EVERY_NAME) && !Stream.concat(offsets.keySet().stream().map(TopicPartition::topic), group.begun().stream())
-                .allMatch(opener::mayRead);
+        return !opener.mayRead(Right.EVERY_NAME)
+                && !Stream.concat(offsets.keySet().stream().map(TopicPartition::topic), group.begun().stream())
+                        .allMatch(opener::mayRead);
     }
 
     private void weigh() {
@@ -356,7 +357,8 @@ final class StoredGroup {
         lastWrite = written;
         Futures.whenDone(
                 loop,
-                forgetDroppedIfLarge().thenCompose(tidy -> storer().call(new WriteKafkaGroup(name, toRecord(), ticket))),
+                forgetDroppedIfLarge()
+                        .thenCompose(tidy -> storer().call(new WriteKafkaGroup(name, toRecord(), ticket))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -194,7 +194,8 @@ final class KafkaSecurityTest extends SecuredFixture {
     @Test
     void tokensWithDifferentTopicsShareAGroupAndDeleteOnlyTheirOwnOffsets() throws Exception {
         Map<String, Object> group = Map.of("group.id", "shared");
-        String narrow = cluster.token("pair", List.of(new Right(Level.READ, "orders"), new Right(Level.SEE, "wages"))).secret();
+        String narrow = cluster.token("pair", List.of(new Right(Level.READ, "orders"), new Right(Level.SEE, "wages")))
+                .secret();
         String wide = cluster.token("pair", List.of(new Right(Level.READ, "*"))).secret();
         try (var first = consumer(narrow, group);
                 var second = consumer(wide, group)) {
@@ -214,10 +215,13 @@ final class KafkaSecurityTest extends SecuredFixture {
             var deletion = ofOrders.deleteConsumerGroupOffsets("shared", Set.of(own, closed));
 
             deletion.partitionResult(own).get();
-            assertThatThrownBy(deletion.partitionResult(closed)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(deletion.partitionResult(closed)::get)
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
             assertThatThrownBy(ofOrders.deleteConsumerGroups(List.of("shared")).all()::get)
                     .hasCauseInstanceOf(GroupAuthorizationException.class);
-            assertThat(ofAll.listConsumerGroupOffsets("shared").partitionsToOffsetAndMetadata().get())
+            assertThat(ofAll.listConsumerGroupOffsets("shared")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
                     .containsKey(closed)
                     .doesNotContainKey(own);
         }
