@@ -17,10 +17,8 @@ import braid.protocol.ProducerConnection;
 import braid.protocol.ProducerConnection.Client;
 import braid.server.Assurance;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,14 +49,6 @@ final class Produce {
 
     /** What a plain producer's change takes beyond its bytes, in its part and its shard's answer. */
     private static final long WRITE_BYTES = 32;
-
-    /** To hang up on a producer with acks=0 for these would mend nothing, and lose the writes behind the refused one. */
-    private static final Set<ErrorCode> CONCERN_ONE_BATCH = EnumSet.of(
-            ErrorCode.INVALID_ARGUMENT,
-            ErrorCode.TOO_LARGE,
-            ErrorCode.FORBIDDEN,
-            ErrorCode.DISK_FULL,
-            ErrorCode.CONFLICT);
 
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
@@ -293,10 +283,11 @@ final class Produce {
         answer.setErrorCode(KafkaErrors.ofWriting(why, call).code())
                 .setErrorMessage(why.getMessage())
                 .setBaseOffset(noOffset());
-        if (call.request().acks() == 0 && CONCERN_ONE_BATCH.contains(why.code())) {
-            call.connection().reportLoss("a write to " + topic + " was refused: " + why.getMessage());
+        String refused = "a write to " + topic + " was refused: " + why.getMessage();
+        if (call.request().acks() == 0 && call.connection().errand.whyWithdrawn() == null) {
+            call.connection().reportLoss(refused); // To hang up would lose the writes around this one.
         } else if (call.request().acks() == 0) {
-            call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
+            call.connection().drop(refused);
         } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {
             call.complain("cannot write to " + topic + ": " + why.getMessage());
         }

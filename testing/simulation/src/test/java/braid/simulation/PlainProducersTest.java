@@ -40,6 +40,16 @@ final class PlainProducersTest extends Story {
                 .isOne();
     }
 
+    @Test
+    void soAreThoseAroundOneForAMissingTopic() {
+        for (String topic : List.of("events", "missing", "events")) {
+            var unused = producer.send(0, to(topic, 0, plain(record(1, "key", "value"))));
+        }
+        pass(10);
+
+        assertThat(valuesOf("events")).hasSize(2);
+    }
+
     /** Were the older batch refused, the newer one would pass its retry. */
     @Test
     void aKeyEndsOnItsNewestValueAfterAnOutage() {
