@@ -1,5 +1,6 @@
 package braid.retention;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.PartitionSet;
@@ -53,8 +54,7 @@ final class GivenStarts {
     }
 
     private static String keyOf(long reader, PartitionSet partitions) {
-        return "kafka/started/%04d"
-                .formatted(Math.floorMod(
+        return String.format(Locale.ROOT, "kafka/started/%04d", Math.floorMod(
                         reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
     }
 }

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -266,14 +267,31 @@ final class Intake {
         Register stored = shard.registers().get(HEAD);
         headStamp = stored == null ? Put.ABSENT : stored.stamp();
         head = readHead();
-        if (!hasLoss()) {
+        List<Put> renames = renames();
+        if (!renames.isEmpty()) {
+            committing = true;
+            context.loop().execute(() -> commit(renames, head.number, head.recoveries, List.of(), this::load));
+        } else if (!hasLoss()) {
             storedRounds().forEach(round -> forward(round, List.of()));
         }
     }
 
+    /** Up to release 0.6.0, a round's key had the digits of its node's locale. */
+    private List<Put> renames() {
+        List<Put> puts = new ArrayList<>();
+        for (Register register : shard.registers().under(Round.KEYS)) {
+            Round round = Round.in(register);
+            if (!round.key().equals(register.key())) {
+                puts.addAll(List.of(new Put(register.key(), Put.ANY, null), round.toPut()));
+            }
+        }
+        return puts;
+    }
+
     private List<Round> storedRounds() {
         return shard.registers().under(Round.KEYS).stream()
-                .map(register -> Records.decode(Round.class, requireNonNull(register.value())))
+                .map(Round::in)
+                .sorted(Comparator.comparingLong(Round::number))
                 .toList();
     }
 

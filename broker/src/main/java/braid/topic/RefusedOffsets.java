@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.Predicate.not;
@@ -49,7 +50,7 @@ final class RefusedOffsets {
     static CompletableFuture<Offset> claim(
             Leaders leaders, int shard, Feed feed, ClaimOffset claim, Supplier<CompletableFuture<Offset>> end) {
         Refused own = new Refused(claim.reader() + 31 * feed.identity() + claim.stream(), claim.offset());
-        String key = "kafka/refused/%04d".formatted(Math.floorMod(own.reader, PLACES));
+        String key = String.format(Locale.ROOT, "kafka/refused/%04d", Math.floorMod(own.reader, PLACES));
         return leaders.call(new ReadRegisters(shard, key)).thenCompose(read -> {
             List<Refused> earlier = read.registers().stream()
                     .map(register -> Records.decode(Refusal.class, requireNonNull(register.value())))

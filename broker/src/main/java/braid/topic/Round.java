@@ -1,5 +1,8 @@
 package braid.topic;
 
+import braid.shard.Registers.Register;
+import static java.util.Objects.requireNonNull;
+import java.util.Locale;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
@@ -37,8 +40,12 @@ record Round(long number, List<Batch> batches, long madeAfter, List<Origin> orig
         }
     }
 
+    static Round in(Register register) {
+        return Records.decode(Round.class, requireNonNull(register.value()));
+    }
+
     String key() {
-        return KEYS + "%019d".formatted(number);
+        return KEYS + String.format(Locale.ROOT, "%019d", number);
     }
 
     Put toPut() {

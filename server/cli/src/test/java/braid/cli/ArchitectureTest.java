@@ -37,6 +37,9 @@ final class ArchitectureTest {
 
     private static final Pattern WALL_CLOCK =
             Pattern.compile("\\.(wallMicros|currentTimeMillis)\\(|^java\\.time\\.\\w+\\.(now|system\\w*)\\(");
+    private static final String KEY_FORMAT = "\"[^\"\\s]*%[\\d.,]*[df][^\"\\s]*\"";
+    private static final Pattern IN_DEFAULT_LOCALE = Pattern.compile(
+            KEY_FORMAT + "\\s*\\.formatted|format\\(\\s*" + KEY_FORMAT + "|\\.to(Lower|Upper)Case\\(\\)");
     private static final Pattern MODULE = Pattern.compile("<module>(.+)</module>");
     private static final Pattern MAY_USE = Pattern.compile("<p>May use: ([a-z.,\\s*]+)\\.\\s+\\*/");
     private static final Pattern IMPORT = Pattern.compile("(?m)^import (?:static )?braid\\.([a-z.]+)\\.[A-Z]");
@@ -125,6 +128,18 @@ final class ArchitectureTest {
                 .isSubsetOf(Stream.of(compareClocks, timeTheirWork, onlyShowIt, seedACounter, others)
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    /** A format without a space makes a key or a name, and no sentence. Other locales have other digits. */
+    @Test
+    void noKeyDependsOnTheLocale() {
+        assertThat(PACKAGES.values().stream()
+                        .flatMap(folder -> sourcesIn(folder).stream())
+                        .flatMap(source -> IN_DEFAULT_LOCALE
+                                .matcher(read(source))
+                                .results()
+                                .map(found -> source.getFileName() + ": " + found.group())))
+                .isEmpty();
     }
 
     private static Set<String> mayUse(String name) {

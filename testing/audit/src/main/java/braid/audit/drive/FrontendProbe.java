@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import java.util.Locale;
 import braid.audit.record.Event;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -92,7 +93,7 @@ record FrontendProbe(LocalCluster cluster, int node, Frontend frontend) {
     static String describe(String key, @Nullable String value) {
         return value == null || value.isEmpty()
                 ? key
-                : "%d+%d:%x".formatted(key.length(), value.length(), (key + value).hashCode());
+                : String.format(Locale.ROOT, "%d+%d:%x", key.length(), value.length(), (key + value).hashCode());
     }
 
     /** Returns how this frontend words a refusal to read. */

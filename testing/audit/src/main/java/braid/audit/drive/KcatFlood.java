@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import braid.audit.record.Event.Flooded;
@@ -29,7 +30,7 @@ record KcatFlood(Recorder recorder, LocalCluster cluster) {
         try (BufferedWriter lines = Files.newBufferedWriter(file)) {
             for (int i = 0; i < RECORDS; i++) {
                 String key = "key-" + random.nextInt(KEYS);
-                String value = "%0200d".formatted(i);
+                String value = String.format(Locale.ROOT, "%0200d", i);
                 sent.add(key, value);
                 lines.write(key + ":" + value + "\n");
             }

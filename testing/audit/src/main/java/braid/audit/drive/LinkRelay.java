@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import java.util.Locale;
 import braid.local.LocalCluster;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class LinkRelay implements Closeable {
         List<Integer> nodes = cluster.running();
         nodes.forEach(cluster::kill);
         for (int from : nodes) {
-            String address = "127.0.%d.%d".formatted(1 + from / 250, 1 + from % 250);
+            String address = String.format(Locale.ROOT, "127.0.%d.%d", 1 + from / 250, 1 + from % 250);
             hosts.setLocalhost(from, address);
             for (int to : nodes) {
                 links.listen(

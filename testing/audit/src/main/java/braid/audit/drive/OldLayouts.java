@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import java.util.Locale;
 import braid.audit.drive.FrontendProbe.Frontend;
 import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Probed;
@@ -101,7 +102,7 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
     private static void fillCatalog(BraidClient client) {
         client.await(client.admin().createTable(BALLAST, 1, Scene.DELIMITER, 1));
         List<String> prefixes = IntStream.range(0, 1_000)
-                .mapToObj(number -> "%0200d".formatted(number) + Scene.DELIMITER)
+                .mapToObj(number -> String.format(Locale.ROOT, "%0200d", number) + Scene.DELIMITER)
                 .toList();
         for (int i = 0; i < 6; i++) {
             client.await(client.admin().createFeed(BALLAST + i, List.of(BALLAST), prefixes, 1));
