@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.protocol.LeaderTime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.BraidException;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a shard's leader commit changes in one entry with {@link ProducerMarks}. They wait at the node's {@link WriteGate}
@@ -89,29 +89,26 @@ public final class MarkedWrites {
     /**
      * Commits admitted changes, which are as in a {@link Batch}, and returns their stamp. After a failure they may or may not
      * be saved.
-     *
-     * @param obstacle is asked just before the entry gets its place in the log
      */
-    public CompletableFuture<Long> save(
-            Bytes changes, ProducerMarks marks, Supplier<@Nullable BraidException> obstacle) {
-        return encode(changes).thenCompose(block -> propose(block, marks, obstacle.get()));
+    public CompletableFuture<Long> save(Bytes changes, ProducerMarks marks, LeaderTime deadline) {
+        long number = shard.closedStamp(); // It rises from one write to the next.
+        Batch batch = new Batch(shard.id(), SESSION, Long.MAX_VALUE, number, number - 1, changes, true).until(deadline);
+        return encode(batch).thenCompose(block -> propose(batch, block, marks));
     }
 
-    private CompletableFuture<Block> encode(Bytes changes) {
-        long number = shard.closedStamp(); // It rises from one write to the next.
-        Batch batch = new Batch(shard.id(), SESSION, Long.MAX_VALUE, number, number - 1, changes, true);
+    private CompletableFuture<Block> encode(Batch batch) {
         long[] cuts = shard.logs().watchedBounds();
         int compressFrom = leading.compressFrom();
         Supplier<Block> job = () -> BlockEncoder.encode(List.of(batch), checked -> true, cuts, compressFrom);
-        return changes.length() >= OFF_LOOP_BYTES
+        return batch.changes().length() >= OFF_LOOP_BYTES
                 ? leading.context.host().calculator().submit(job::get)
                 : completedFuture(job.get());
     }
 
-    private CompletableFuture<Long> propose(Block block, ProducerMarks marks, @Nullable BraidException obstacle) {
-        BraidException refusal = obstacle != null ? obstacle : shard.registers().refusalOf(marks.puts());
+    private CompletableFuture<Long> propose(Batch batch, Block block, ProducerMarks marks) {
+        BraidException refusal = shard.registers().refusalOf(marks.puts());
         return refusal == null
-                ? shard.submit(block.withRoom(shard.room().kib()).withMarks(marks))
+                ? LogEntrance.submit(shard, leading.context.catalog(), batch, block.withRoom(shard.room().kib()).withMarks(marks))
                 : CompletableFuture.failedFuture(refusal);
     }
 }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps newer writes behind the parts that intakes owe to the shards which this node leads.
  *
- * <p>Every other write has a deadline. A part has none, since the rest of its Kafka batch may be saved already. So once it
- * is overdue, as on full disks, it is the other writers of its tables that wait.
+ * <p>Any other write can be given up. A part is sent until it is saved, since the rest of its Kafka batch may be saved
+ * already. So once it is overdue, as on full disks, it is the other writers of its tables that wait.
  */
 public final class OwedParts {
     /** An intake sends a part again much sooner. */
@@ -84,12 +84,24 @@ public final class OwedParts {
         if (!Batch.isPermanent(ack.session())) {
             return;
         }
-        if (ack.failure() != null) {
+        ErrorCode refusal = ack.failure() == null ? null : ack.failure().code();
+        boolean isOver = refusal == null || refusal == ErrorCode.CLOSED;
+        if (!isOver && refusal != ErrorCode.TIMED_OUT) {
             note(ack.shard(), ack.session(), ack.number(), null);
-        } else if (byShard.containsKey(ack.shard())) {
+        } else if (isOver && byShard.containsKey(ack.shard())) {
             byShard.get(ack.shard())
                     .computeIfPresent(ack.session(), (session, part) -> part.number > ack.number() ? part : null);
         }
+    }
+
+    /** Returns whether newer writes are still kept behind a part of this session, and keeps them there for longer. */
+    boolean renew(Shard shard, long session) {
+        Part part = byShard.getOrDefault(shard.id(), Map.of()).get(session);
+        if (part == null || !isOwed(shard, part)) {
+            return false;
+        }
+        part.lastSeen = loop.nowMicros();
+        return true;
     }
 
     private void note(int shard, long session, long number, @Nullable Batch batch) {
@@ -123,13 +135,14 @@ public final class OwedParts {
         Part own = parts.get(batch.session());
         long overdue = (own != null ? own.since : loop.nowMicros()) - Deadlines.LIFE_MICROS;
         for (Part part : parts.values()) {
-            if (part.since < overdue
-                    && shard.sessions().lastNumberOf(part.session) < part.number
-                    && !isAbandoned(part)
-                    && part.mayShareATableWith(batch)) {
+            if (part.since < overdue && isOwed(shard, part) && part.mayShareATableWith(batch)) {
                 throw mustWait(shard);
             }
         }
+    }
+
+    private boolean isOwed(Shard shard, Part part) {
+        return shard.sessions().lastNumberOf(part.session) < part.number && !isAbandoned(part);
     }
 
     private boolean isAbandoned(Part part) {

@@ -140,9 +140,7 @@ final class Proposer {
             bytes += weightOf(write.batch);
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
-            write.refusal = LeaderStopwatch.hasPassed(write.batch.deadline(), now)
-                    ? LeaderStopwatch.tooLate(shard.id())
-                    : LossJudge.refusalOf(write.batch, shard, leading.context.catalog());
+            write.refusal = LogEntrance.refusalOf(shard, leading.context.catalog(), write.batch, now);
             write.fresh = write.refusal == null && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());

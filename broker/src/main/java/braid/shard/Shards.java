@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.BarParts;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -282,6 +283,7 @@ public final class Shards {
                 ReadClosedStamp.class,
                 (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
         serve(Fence.class, Fences::place);
+        serve(BarParts.class, (shard, parts) -> LateParts.bar(shard, leading.owedParts, parts));
         serve(
                 UpdateRegisters.class,
                 (shard, update) -> shard.update(update.puts()).thenApply(Stamped::new));

@@ -1,5 +1,8 @@
 package braid.topic;
 
+import braid.shard.ShardProtocol.BarredParts;
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
@@ -51,6 +54,9 @@ import org.jspecify.annotations.Nullable;
  * aside</em>, and others pass them. A batch that needs a stalled shard is refused for now, as is any that follows an
  * unsaved one of its producer and partition: a client takes the answer to a batch for that to all earlier ones.
  *
+ * <p>Parts that a new leader finds, or whose shard has been out of touch, are late. Once their shards have barred them, a
+ * {@link Withdrawal} takes out the batches of which nothing is saved, so that they cannot land over newer writes.
+ *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
  * {@link ProducerSequences} tell the producers.
@@ -73,6 +79,9 @@ final class Intake {
 
     /** A round that is made this long before a tick is committed by the time that the proxies send. */
     private static final long LEAD_MICROS = 1_000;
+
+    /** For how long barred parts wait for the other shards that were asked. A batch that needs one of those is then finished. */
+    private static final long BARS_MICROS = 2_000_000;
 
     private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
@@ -132,6 +141,10 @@ final class Intake {
     private final List<Round> finished = new ArrayList<>();
     private final Loop.Timer tidier;
 
+    /** By shard, the bars that no entry has dealt with yet. */
+    private final Map<Integer, BarredParts> bars = new TreeMap<>();
+
+    private long barsDueAt;
     private BitSet stalled = new BitSet();
     private IntakeRegistration introductions;
     private ProducerSequences producers;
@@ -153,7 +166,7 @@ final class Intake {
     Intake(NodeContext context, Shard shard, NewProducers newProducers, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
-        this.forwarder = new Forwarder(context.loop(), proxy);
+        this.forwarder = new Forwarder(context, shard.id(), proxy, this::mayWithdraw, this::onBarred);
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.newProducers = newProducers;
@@ -237,6 +250,9 @@ final class Intake {
         if (hasLoss() || head.recoveries < recoveries) {
             throw recovering();
         }
+        if (forwarder.inDoubt().get(target)) {
+            throw new BraidException(ErrorCode.BUSY, "The intake of shard " + shard.id() + " may withdraw its parts.");
+        }
         List<Batch> parts = new ArrayList<>();
         LongStream.Builder stamps = LongStream.builder();
         for (Round round : storedRounds()) {
@@ -272,7 +288,7 @@ final class Intake {
             committing = true;
             context.loop().execute(() -> commit(renames, head.number, head.recoveries, List.of(), this::load));
         } else if (!hasLoss()) {
-            storedRounds().forEach(round -> forward(round, List.of()));
+            forward(storedRounds(), List.of(), Forwarder.LONG_AGO);
         }
     }
 
@@ -381,6 +397,8 @@ final class Intake {
                 each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
             assessLoss();
+        } else if (!committing && !closed && areBarsDue()) {
+            withdraw();
         } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
             context.loop()
                     .execute(this::commitRound); // A round can hardly grow, so the tick would only limit the rate.
@@ -388,6 +406,40 @@ final class Intake {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
             pacer.request();
         }
+    }
+
+    private boolean mayWithdraw(int target) {
+        return open.stream()
+                .anyMatch(round -> round.stored.origins().stream()
+                        .anyMatch(origin -> origin.bytesIn(target) > 0 && origin.mayBeWithdrawnFrom(round.unsaved)));
+    }
+
+    private void onBarred(int target, BarredParts bar) {
+        if (bars.isEmpty()) {
+            barsDueAt = context.loop().nowMicros() + BARS_MICROS;
+            context.loop().schedule(BARS_MICROS, this::advance);
+        }
+        bars.put(target, bar);
+        behind |= bar.saved() > head.number;
+        advance();
+    }
+
+    private boolean areBarsDue() {
+        return !bars.isEmpty()
+                && (bars.size() == forwarder.inDoubt().cardinality() || context.loop().nowMicros() >= barsDueAt);
+    }
+
+    /** Commits the rounds without their barred parts, and starts again from them. */
+    private void withdraw() {
+        Withdrawal withdrawal = new Withdrawal(storedRounds(), bars, head.number, producers::forget);
+        List<Put> puts = withdrawal.puts();
+        producers.takeChanges(puts, uptime());
+        finished.clear();
+        forwarder.lengthenLife();
+        commit(puts, withdrawal.lastNumber(), head.recoveries, List.of(), () -> {
+            refuseAll(recovering());
+            load();
+        });
     }
 
     /** Returns whether a round waits for no shard but stalled ones. */
@@ -432,7 +484,7 @@ final class Intake {
         boolean hasRoom = open.stream().anyMatch(this::isSettled)
                 ? open.stream().allMatch(this::isSettled)
                 : open.size() < OPEN_ROUNDS;
-        return !committing && hasRoom && isReady(waiting.peek()) && !hasLoss();
+        return !committing && bars.isEmpty() && hasRoom && isReady(waiting.peek()) && !hasLoss();
     }
 
     private boolean isReady(@Nullable Submission submission) {
@@ -478,7 +530,8 @@ final class Intake {
                 splitter.origins());
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
-        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(round, submissions));
+        long madeAt = context.loop().nowMicros();
+        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(List.of(round), submissions, madeAt));
     }
 
     /** Adds the puts that leave only their unsaved parts of the rounds that are set aside, and returns the bytes of those. */
@@ -546,7 +599,7 @@ final class Intake {
         try {
             splitter.requireTable(batch);
             if (producers.accept(batch, uptime())) {
-                splitter.add(batch, shards);
+                splitter.add(batch, shards, producers.printOfAccepted(batch));
             } else {
                 submission.repeats.set(index);
             }
@@ -586,12 +639,12 @@ final class Intake {
                 refusal -> startOver(submissions, refusal));
     }
 
-    private void forward(Round round, List<Submission> submissions) {
-        open.add(new OpenRound(round, submissions));
+    private void forward(List<Round> rounds, List<Submission> submissions, long madeAt) {
+        rounds.forEach(round -> open.add(new OpenRound(round, submissions)));
         if (closed) {
             close();
         } else {
-            forwarder.add(round.batches());
+            forwarder.add(rounds.stream().flatMap(round -> round.batches().stream()).toList(), madeAt);
         }
     }
 
@@ -613,6 +666,7 @@ final class Intake {
         refused.addAll(waiting);
         forwarder.close();
         stalled.clear();
+        bars.clear();
         open.clear();
         finished.clear();
         waiting.clear();

@@ -148,22 +148,17 @@ final class PinnedIntake {
 
     void close() {
         closed = true;
-        fail(List.of(), deposed());
+        fail(List.of(), new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader."));
     }
 
-    private BraidException deposed() {
-        return new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
-    }
-
-    /** The node may have stalled while the round was encoded. */
-    private @Nullable BraidException obstacleFor(List<Submission> round) {
-        if (closed) {
-            return deposed();
-        }
-        LeaderTime now = shard.tenure().now();
-        return round.stream().anyMatch(each -> LeaderStopwatch.hasPassed(each.deadline, now))
-                ? new BraidException(ErrorCode.TIMED_OUT, "A write of the round is past its deadline.")
-                : null;
+    /** The node may stall, or lose the lead, while the round is encoded. */
+    private LeaderTime deadlineOf(List<Submission> round) {
+        return new LeaderTime(
+                shard.tenure().now().tenure(),
+                round.stream()
+                        .mapToLong(each -> each.deadline == null ? Long.MAX_VALUE : each.deadline.millis())
+                        .min()
+                        .orElseThrow());
     }
 
     private void advance() {
@@ -213,7 +208,7 @@ final class PinnedIntake {
         whenCommitted(
                 marks.starts().isEmpty()
                         ? shard.update(marks.puts())
-                        : writes.save(round.changes(), marks, () -> obstacleFor(taken)),
+                        : writes.save(round.changes(), marks, deadlineOf(taken)),
                 taken,
                 () -> taken.forEach(each ->
                         answer(each, each.outcomes.stream().map(Supplier::get).toList())));

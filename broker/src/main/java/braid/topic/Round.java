@@ -21,14 +21,28 @@ import java.util.List;
 record Round(long number, List<Batch> batches, long madeAfter, List<Origin> origins) {
     static final String KEYS = "intake/round/";
 
-    /** A producer's partition, and the shards that its changes go to. */
-    record Origin(long producer, int table, int stream, int[] shards) {
-        static Origin of(ProducerBatch batch, BitSet shards) {
-            return new Origin(
-                    batch.producer(),
-                    batch.table(),
-                    batch.stream(),
-                    shards.stream().toArray());
+    /**
+     * A producer's batch, and the shards that its changes go to.
+     *
+     * @param bytes how many it has in the parts for each of those; none if it must be finished however late
+     * @param print by which its producer's mark knows it
+     */
+    record Origin(long producer, int table, int stream, int[] shards, int[] bytes, int epoch, long print) {
+        static Origin of(ProducerBatch batch, int[] shards, int[] bytes, long print) {
+            return new Origin(batch.producer(), batch.table(), batch.stream(), shards, bytes, batch.epoch(), print);
+        }
+
+        Origin toBeFinished() {
+            return new Origin(producer, table, stream, shards, new int[0], epoch, print);
+        }
+
+        boolean mayBeWithdrawnFrom(BitSet unsaved) {
+            return bytes.length > 0 && Arrays.stream(shards).allMatch(unsaved::get);
+        }
+
+        int bytesIn(int shard) {
+            int place = Arrays.binarySearch(shards, shard);
+            return place >= 0 && bytes.length > 0 ? bytes[place] : 0;
         }
 
         boolean sent(ProducerBatch batch) {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.Arrays;
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
@@ -31,6 +32,10 @@ final class Splitter {
     private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
     private final @Nullable ByteWriter[] open;
+
+    /** By shard, the bytes of the batch in hand. */
+    private final int[] added;
+
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Origin> origins = new ArrayList<>();
@@ -40,6 +45,7 @@ final class Splitter {
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
     Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
         this.open = new ByteWriter[catalog.shards()];
+        this.added = new int[open.length];
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
         this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
         this.catalog = catalog;
@@ -81,9 +87,10 @@ final class Splitter {
         tableOf(batch, catalog);
     }
 
-    void add(ProducerBatch batch, BitSet shards) {
+    void add(ProducerBatch batch, BitSet shards, long print) {
         Table table = tableOf(batch, catalog);
-        origins.add(Origin.of(batch, shards));
+        int[] targets = shards.stream().toArray();
+        Arrays.stream(targets).forEach(shard -> added[shard] = 0);
         weight += batch.weight();
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
             int start = in.position();
@@ -97,9 +104,12 @@ final class Splitter {
                 out = new ByteWriter(partBytes + PARTITION_ID_BYTES + length);
                 open[shard] = out;
             }
+            int before = out.size();
             out.writeVarint(PartitionIds.of(table.id(), partition));
             out.writeRaw(in.array(), start, length);
+            added[shard] += out.size() - before;
         }
+        origins.add(Origin.of(batch, targets, Arrays.stream(targets).map(shard -> added[shard]).toArray(), print));
     }
 
     long weight() {

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.host.real.Address;
@@ -106,6 +107,7 @@ public final class Braid {
     }
 
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         Address.lookUpAfresh();
         System.exit(run(Terminal.ofProcess(), arguments));
     }

@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.util.Locale;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -64,6 +65,7 @@ public final class Server implements AutoCloseable {
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         Address.lookUpAfresh();
         if (List.of(arguments).contains(UNTIL_INPUT_ENDS)) {
             new Thread(Server::haltAtEndOfInput, "parent-watch").start();

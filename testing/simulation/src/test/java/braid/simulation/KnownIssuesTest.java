@@ -93,29 +93,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aBatchThatWentDownWithItsIntakeDoesNotLandOverANewerWrite() {
-        start(6, 2, 20, 1);
-        world.await(produce(1, record(1, 0, 0, 0, 0)));
-        world.await(cluster.operator.writer().put("orders", keyIn(0), "before"));
-        SimNode leader = leaderOf(1);
-        List<SimNode> down =
-                cluster.votersOf(1).stream().filter(node -> node != leader).toList();
-        down.forEach(node -> node.host.pause());
-        var unused = produce(1, record(1, 0, 1, 0, 0));
-        pass(10);
-
-        world.await(cluster.operator.writer().put("orders", keyIn(0), "newer"));
-        down.forEach(node -> node.host.resume());
-        pass(10);
-        awaitHealth();
-
-        assertThat(read(ReadOptions.feed("orders").untilNow()))
-                .map(Change::valueText)
-                .as(SYMPTOM)
-                .endsWith("newer");
-    }
-
-    @ExpectedToFail
     void aRestartedShardTakesWritesWithoutWaitingForAnIntake() {
         start(6, 2, 20, 1);
         world.await(produce(0, record(1, 0, 0, 1, 0)));

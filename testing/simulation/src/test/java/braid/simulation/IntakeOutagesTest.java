@@ -1,0 +1,166 @@
+package braid.simulation;
+
+import static braid.simulation.HandProducer.record;
+import static braid.simulation.HandProducer.to;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import java.util.function.Supplier;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of an idempotent producer's batch that is under way when its intake is lost for a while. */
+final class IntakeOutagesTest extends Story {
+    private static final int INTAKE = 0;
+    private static final int OTHER = 1;
+
+    private HandProducer producer;
+
+    @BeforeEach
+    void start() {
+        start(6, 2, 20, 1);
+        producer = new HandProducer(cluster, "", leaderOf(INTAKE).id());
+        assertThat(world.await(send(0, 0, "first", INTAKE, OTHER))).isTrue();
+        put("second");
+    }
+
+    @Test
+    void aBatchThatWentDownWithItsIntakeDoesNotLandOverANewerWrite() {
+        failInAnOutage(() -> send(0, 2, "failed", INTAKE, OTHER));
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
+        assertThat(valuesIn(INTAKE)).containsExactly("first");
+    }
+
+    @Test
+    void norDoesOneWhoseIntakeWasCutOff() {
+        failInACut(OTHER);
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
+    }
+
+    @ExpectedToFail
+    void norDoesOneThatWasSavedInPart() {
+        failInACut(INTAKE, OTHER);
+
+        assertThat(valuesIn(INTAKE)).containsExactly("first", "failed");
+        assertThat(valuesIn(OTHER)).containsOnlyOnce("failed");
+        assertThat(valuesIn(OTHER)).as(ExpectedToFail.SYMPTOM).endsWith("newer");
+    }
+
+    @Test
+    void itsRetryIsSavedOnce() {
+        failInAnOutage(() -> send(0, 2, "retried", INTAKE, OTHER));
+
+        assertThat(world.await(send(0, 2, "retried", INTAKE, OTHER))).isTrue();
+        assertThat(world.await(send(0, 2, "retried", INTAKE, OTHER))).isTrue();
+        assertThat(world.await(send(0, 4, "next", OTHER))).isTrue();
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer", "retried", "next");
+        assertThat(valuesIn(INTAKE)).containsExactly("first", "retried");
+    }
+
+    @Test
+    void alsoInANewEpoch() {
+        failInAnOutage(() -> send(0, 2, "retried", OTHER));
+
+        assertThat(world.await(send(1, 0, "retried", OTHER))).isTrue();
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer", "retried");
+    }
+
+    @Test
+    void aLeaderWithOtherDigitsRemovesItsPredecessorsRounds() {
+        Locale usual = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, Locale.forLanguageTag("ar-EG"));
+        try {
+            assertThat(world.await(send(0, 2, "third", OTHER))).isTrue();
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, usual);
+        }
+        restartTheIntakesLeader();
+
+        assertThat(storedRounds()).isEmpty();
+    }
+
+    @Test
+    void andThoseThatAnEarlierReleaseNamedInSuchDigits() {
+        assertThat(world.await(send(0, 2, "third", OTHER))).isTrue();
+        Register round = storedRounds().get(0);
+        String key = String.format(
+                Locale.forLanguageTag("ar-EG"),
+                "intake/round/%019d",
+                Long.parseLong(round.key().replaceAll("\\D", "")));
+        world.await(SimCluster.shardOn(leaderOf(INTAKE), INTAKE)
+                .update(List.of(new Put(round.key(), Put.ANY, null), new Put(key, Put.ANY, round.value()))));
+        restartTheIntakesLeader();
+
+        assertThat(storedRounds()).isEmpty();
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third");
+    }
+
+    private void restartTheIntakesLeader() {
+        SimNode leader = leaderOf(INTAKE);
+        leader.host.crash();
+        leader.restart();
+        pass(10);
+        awaitHealth();
+    }
+
+    private List<Register> storedRounds() {
+        return SimCluster.shardOn(leaderOf(INTAKE), INTAKE).registers().under("intake/round/");
+    }
+
+    private void failInAnOutage(Supplier<CompletableFuture<Boolean>> write) {
+        SimNode leader = leaderOf(INTAKE);
+        List<SimNode> down =
+                cluster.votersOf(INTAKE).stream().filter(node -> node != leader).toList();
+        down.forEach(node -> node.host.pause());
+        giveUpAndWriteAnew(write.get(), () -> down.forEach(node -> node.host.resume()));
+    }
+
+    private void failInACut(int... shards) {
+        cluster.votersOf(INTAKE)
+                .forEach(one -> cluster.votersOf(OTHER).forEach(other -> network.cut(one.name(), other.name())));
+        giveUpAndWriteAnew(send(0, 2, "failed", shards), network::heal);
+    }
+
+    private void giveUpAndWriteAnew(CompletableFuture<Boolean> acknowledged, Runnable repair) {
+        pass(10);
+        assertThat(acknowledged.getNow(false)).isFalse();
+        producer.reconnect(0);
+        pass(2);
+        put("newer");
+        repair.run();
+        pass(10);
+        awaitHealth();
+    }
+
+    private void put(String value) {
+        world.await(cluster.operator.writer().put("orders", keyIn(OTHER), value));
+    }
+
+    /** Sends a record for each of some shards, and completes with whether the batch was acknowledged. */
+    private CompletableFuture<Boolean> send(int epoch, int sequence, String value, int... shards) {
+        SimpleRecord[] records = Arrays.stream(shards)
+                .mapToObj(shard -> record(1 + value.length(), keyIn(shard), value))
+                .toArray(SimpleRecord[]::new);
+        return producer.send(to("orders", 0, producer.numbered(epoch, sequence, records)))
+                .handle((answer, failure) -> failure == null && answer.errorCode() == 0);
+    }
+
+    private List<String> valuesIn(int shard) {
+        return read(ReadOptions.feed("orders").untilNow()).stream()
+                .filter(change -> change.keyText().equals(keyIn(shard)))
+                .map(Change::valueText)
+                .toList();
+    }
+}
