@@ -34,6 +34,9 @@ final class TopicDoctor {
         }
     }
 
+    /** A table that has a delimiter hashes only the start of a key. */
+    private record Keys(Placement placement, String delimiter) {}
+
     /** All that decides whether a table fits a first layout of a given size. */
     private record Cuts(int ranges, boolean evenRanges, boolean evenLayout) {}
 
@@ -56,7 +59,7 @@ final class TopicDoctor {
     private static Set<String> apartAmong(List<Feed> topics, int partitions) {
         long[] evenStarts = Layout.even(partitions, topics.get(0).shards()).starts();
         Map<Cuts, Boolean> fitsByCuts = new HashMap<>();
-        Map<Placement, Set<String>> names = new HashMap<>();
+        Map<Keys, Set<String>> names = new HashMap<>();
         for (Feed topic : topics) {
             Layout layout = topic.layouts().get(0);
             boolean even = Arrays.equals(layout.starts(), evenStarts);
@@ -66,12 +69,13 @@ final class TopicDoctor {
                         new Cuts(table.ranges(), table.evenRanges(), even), cuts -> table.fits(layout));
                 Placement hashed = fits ? fitting : Placement.of(table);
                 Placement placement = table.pinned() && partitions > 1 ? Placement.BY_PRODUCER : hashed;
-                names.computeIfAbsent(placement, absent -> new HashSet<>()).add(topic.name());
+                names.computeIfAbsent(new Keys(placement, partitions > 1 ? table.delimiter() : ""), absent -> new HashSet<>()).add(topic.name());
             }
         }
         Set<String> apart = new TreeSet<>();
         if (topics.size() > 1 && names.size() > 1) {
-            names.remove(names.containsKey(Placement.EVEN) ? Placement.EVEN : Placement.WHOLE_SHARDS);
+            Keys usual = new Keys(Placement.EVEN, "");
+            names.remove(names.containsKey(usual) ? usual : new Keys(Placement.WHOLE_SHARDS, ""));
             names.values().forEach(apart::addAll);
         }
         return apart;

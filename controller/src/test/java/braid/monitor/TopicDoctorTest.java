@@ -68,6 +68,16 @@ class TopicDoctorTest {
                 .containsExactly("topics one, other");
     }
 
+    @Test
+    void soAreTablesThatArePartitionedByPrefix() {
+        Feed one = feedOf(Table.create(1, "one", 100, "/", SHARDS, 4), 4);
+        Feed other = feedOf(Table.create(2, "other", 4096, "/", SHARDS, 4), 4);
+        assertThat(TopicDoctor.examine(List.of(one, other))).isEmpty();
+        assertThat(TopicDoctor.examine(List.of(one, other, created(3, "hashed", 100, 4))))
+                .map(Finding::subject)
+                .containsExactly("topics one, other");
+    }
+
     private static Feed created(int id, String name, int partitions, int streams) {
         return feedOf(Table.create(id, name, partitions, "", SHARDS, streams), streams);
     }
