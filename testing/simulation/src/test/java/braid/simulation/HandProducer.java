@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,12 @@ final class HandProducer {
     private String frontend;
 
     HandProducer(SimCluster cluster, String software, int node) {
-        client = new SimKafkaClient(cluster, cluster.newHost("producer"));
+        this(cluster, cluster.newHost("producer"), software, node);
+    }
+
+    /** Producers on one host go by one name. */
+    HandProducer(SimCluster cluster, SimHost host, String software, int node) {
+        client = new SimKafkaClient(cluster, host);
         client.introduceAs(software);
         frontend = SimNode.kafkaAddressOf(node);
         var request = new InitProducerIdRequestData().setTransactionalId(null);

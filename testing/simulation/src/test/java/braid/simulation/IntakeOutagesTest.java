@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.time.Duration;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +76,29 @@ final class IntakeOutagesTest extends Story {
         assertThat(world.await(send(1, 0, "retried", OTHER))).isTrue();
 
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer", "retried");
+    }
+
+    /** The leader then fetches the intake's parts, and the intake forwards them too. */
+    @Test
+    void aHandoverThatIsCalledOffSavesNoPartTwice() {
+        network.intercept((from, to, envelope, wire) -> {
+            if (!envelope.message().toString().contains("TakeOver")) {
+                wire.accept(envelope, 0);
+            }
+        });
+        cluster.votersOf(OTHER).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(20)));
+        SimNode leader = leaderOf(OTHER);
+        for (int batch = 0; batch < 400; batch++) {
+            var unused = send(0, 2 + batch, "value" + batch, OTHER);
+            if (batch % 100 == 10) {
+                leader.node().shards().replicas().transferLeadership(OTHER, followerOf(OTHER).id());
+            }
+            world.runFor(11_000);
+        }
+        pass(5);
+
+        assertThat(leaderOf(OTHER)).isSameAs(leader);
+        assertThat(valuesIn(OTHER)).doesNotHaveDuplicates().hasSize(402);
     }
 
     @Test
