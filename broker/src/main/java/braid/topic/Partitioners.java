@@ -1,5 +1,8 @@
 package braid.topic;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import braid.link.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,9 +36,18 @@ final class Partitioners {
     /** Frontends ask again about as often, while their producers write. */
     private static final long RENEW_MILLIS = 10_000;
 
+    private static final int MOST_STANDING = 64;
+
     private record Use(Partitioner partitioner, long shownMillis, long renewedMillis) {}
 
-    private record Stored(List<Use> uses) {}
+    /** A client whose few keys fitted a hash before any other was shown. */
+    private record Standing(long client, Partitioner partitioner, long renewedMillis) {
+        boolean made(NotePartitioner note) {
+            return client == note.client() && partitioner == note.partitioner();
+        }
+    }
+
+    private record Stored(List<Use> uses, List<Standing> standing) {}
 
     private Partitioners() {}
 
@@ -52,7 +64,7 @@ final class Partitioners {
             int shard = feed.tables().get(0).shardOf(0);
             return context.leaders()
                     .call(new NotePartitioner(
-                            shard, feed.identity(), proposal.partitioner(), proposal.standingMillis()));
+                            shard, feed.identity(), proposal.partitioner(), proposal.standingMillis(), proposal.client()));
         });
     }
 
@@ -60,31 +72,53 @@ final class Partitioners {
         String key = KEYS + Long.toString(note.table(), 36);
         Register known = shard.registers().get(key);
         long now = Stamps.toMillis(shard.nextStamp());
-        List<Use> uses = new ArrayList<>(known == null ? List.of() : usesIn(known));
-        uses.removeIf(use -> now - use.renewedMillis - 2 * RENEW_MILLIS >= retentionMillis);
-        Use own = find(uses, note.partitioner()).orElse(null);
-        boolean cameFirst = uses.stream().allMatch(use -> note.standingMillis() > Math.max(0, now - use.shownMillis));
-        if (own == null ? !cameFirst : now - own.renewedMillis < RENEW_MILLIS) {
-            return completedFuture(answer(uses, note));
+        Stored before = storedIn(known);
+        Stored after = after(before, note, now, retentionMillis);
+        if (after.equals(before)) {
+            return completedFuture(answer(before.uses, note));
         }
-        uses.remove(own);
-        uses.add(new Use(note.partitioner(), own == null ? now : own.shownMillis, now));
-        Put put = new Put(
-                key, known == null ? Put.KEEP_FIRST : known.stamp(), Records.encode(Stored.class, new Stored(uses)));
+        Put put = new Put(key, known == null ? Put.ABSENT : known.stamp(), Records.encode(Stored.class, after));
         return shard.update(List.of(put))
-                .thenApply(
-                        stamp -> answer(usesIn(requireNonNull(shard.registers().get(key))), note));
+                .thenApply(stamp -> answer(after.uses, note))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CONFLICT)
+                        ? Futures.refused(ErrorCode.BUSY, "Another producer's partitioner was noted meanwhile.")
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static Stored after(Stored before, NotePartitioner note, long now, long retentionMillis) {
+        LongPredicate hasEnded = renewed -> now - renewed - 2 * RENEW_MILLIS >= retentionMillis;
+        List<Use> uses = new ArrayList<>(before.uses);
+        List<Standing> standing = new ArrayList<>(before.standing);
+        uses.removeIf(use -> hasEnded.test(use.renewedMillis));
+        standing.removeIf(each -> hasEnded.test(each.renewedMillis));
+        Use own = find(uses, note.partitioner()).orElse(null);
+        Standing stood = standing.stream().filter(each -> each.made(note)).findFirst().orElse(null);
+        boolean cameFirst = stood != null
+                || uses.stream().allMatch(use -> note.standingMillis() > Math.max(0, now - use.shownMillis));
+        if (note.standingMillis() > 0) {
+            if (stood == null ? cameFirst : now - stood.renewedMillis >= RENEW_MILLIS) {
+                standing.remove(stood);
+                standing.add(0, new Standing(note.client(), note.partitioner(), now));
+            }
+        } else if (own == null ? cameFirst : now - own.renewedMillis >= RENEW_MILLIS) {
+            uses.remove(own);
+            uses.add(new Use(note.partitioner(), own == null ? now : own.shownMillis, now));
+        }
+        return new Stored(uses, standing.stream().limit(MOST_STANDING).toList());
     }
 
     private static PartitionerInUse answer(List<Use> uses, NotePartitioner note) {
-        return new PartitionerInUse(find(uses, note.partitioner()).orElse(uses.get(0)).partitioner);
+        return new PartitionerInUse(
+                uses.isEmpty() || find(uses, note.partitioner()).isPresent() ? note.partitioner() : uses.get(0).partitioner);
     }
 
     private static Optional<Use> find(List<Use> uses, Partitioner partitioner) {
         return uses.stream().filter(use -> use.partitioner == partitioner).findFirst();
     }
 
-    private static List<Use> usesIn(Register register) {
-        return Records.decode(Stored.class, requireNonNull(register.value())).uses;
+    private static Stored storedIn(@Nullable Register register) {
+        return register == null
+                ? new Stored(List.of(), List.of())
+                : Records.decode(Stored.class, requireNonNull(register.value()));
     }
 }

@@ -58,7 +58,7 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     /** Passes on a frontend's proposal for the table of this identity. */
     @Tag(673)
-    public record NotePartitioner(int shard, long table, Partitioner partitioner, long standingMillis)
+    public record NotePartitioner(int shard, long table, Partitioner partitioner, long standingMillis, long client)
             implements ToShard<PartitionerInUse> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */

@@ -102,10 +102,11 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     /**
      * Says how a producer places the keys of a pinned table, and asks how they are placed.
      *
-     * @param standingMillis how long ago it began, if it wrote steadily with too few keys to show its hash. Otherwise 0
+     * @param standingMillis 0 if it has shown the hash. Otherwise for how long it has written steadily, with few keys that fit
+     * @param client the same on every node
      */
     @Tag(671)
-    public record ProposePartitioner(int table, Partitioner partitioner, long standingMillis)
+    public record ProposePartitioner(int table, Partitioner partitioner, long standingMillis, long client)
             implements Request<PartitionerInUse> {}
 
     @Tag(672)

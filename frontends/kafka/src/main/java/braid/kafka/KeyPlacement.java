@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps clients' default partitioners, which differ, from putting one key of a pinned table in two streams.
  *
- * <p>A client has <em>shown</em> a hash once so many of its keys fit it that chance is ruled out. It is refused if the table's
- * keys are placed by another. A connection that has sent one key which does not fit chooses its partitions on purpose, and
+ * <p>A client has <em>shown</em> a hash once so many of its keys fit it that chance is ruled out, on one connection or over
+ * all. It is refused if the table's keys are placed by another.
+ * A connection that has sent one key which does not fit chooses its partitions on purpose, and
  * is left alone.
  */
 final class KeyPlacement {
@@ -46,9 +47,9 @@ final class KeyPlacement {
 
     private record Source(long sender, long table) {}
 
-    private record Proposal(long table, Partitioner hash) {}
+    private record Proposal(long table, Partitioner hash, long client, boolean isShown) {}
 
-    /** The hashes that all of a client's last keys fit, over all its connections. */
+    /** The hashes that all of a connection's keys fit, or all of a client's last ones. */
     private static final class Evidence {
         final Set<Partitioner> fitting = EnumSet.allOf(Partitioner.class);
         final IntHashSet keys = new IntHashSet();
@@ -62,6 +63,15 @@ final class KeyPlacement {
         boolean suffices(int partitions) {
             return Math.pow(partitions, keys.size()) >= ODDS;
         }
+
+        void add(List<byte[]> batch, int partitions, long nowMicros) {
+            if (batches++ == 0) {
+                sinceMicros = nowMicros;
+            }
+            for (int i = 0; i < batch.size() && !suffices(partitions); i++) {
+                keys.add(Bytes.of(batch.get(i)).checksum());
+            }
+        }
     }
 
     private static final class OfTable {
@@ -72,41 +82,45 @@ final class KeyPlacement {
     }
 
     private final ChangeFormat change = new ChangeFormat();
-    private final Map<Source, Set<Partitioner>> byConnection = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Source, Evidence> byConnection = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Source, Evidence> byClient = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Proposal, OfTable> byTable = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Returns null if a batch may be saved now, or what it must wait for before it asks again. Throws if it may not be. */
     @Nullable
     CompletableFuture<?> admit(Call<?> call, Feed table, int partition, Bytes changes) {
-        Set<Partitioner> fitting = remembered(
-                byConnection,
-                new Source(call.connection().id, table.identity()),
-                () -> call.isFromJava() ? EnumSet.of(Partitioner.MURMUR2) : EnumSet.allOf(Partitioner.class));
+        Evidence ofConnection = remembered(byConnection, new Source(call.connection().id, table.identity()), Evidence::new);
+        Set<Partitioner> fitting = ofConnection.fitting;
+        fitting.removeIf(hash -> call.isFromJava() && hash != Partitioner.MURMUR2);
         List<byte[]> keys = fitting.isEmpty() ? List.of() : keysIn(changes);
         if (keys.isEmpty()) {
             return null;
         }
         int partitions = Topics.partitionsOf(table);
         fitting.removeIf(hash -> !fit(keys, hash, partition, partitions));
-        Evidence evidence = remembered(byClient, new Source(call.client(), table.identity()), Evidence::new);
-        if (Collections.disjoint(evidence.fitting, fitting)) {
-            evidence.keys.clear();
-            evidence.batches = 0;
-            evidence.fitting.addAll(fitting);
+        Evidence ofClient = remembered(byClient, new Source(call.client(), table.identity()), Evidence::new);
+        if (Collections.disjoint(ofClient.fitting, fitting)) {
+            ofClient.keys.clear();
+            ofClient.batches = 0;
+            ofClient.fitting.addAll(fitting);
         }
-        evidence.fitting.retainAll(fitting);
-        if (!evidence.suffices(partitions) && evidence.batches++ == 0) {
-            evidence.sinceMicros = call.broker().loop.nowMicros();
+        ofClient.fitting.retainAll(fitting);
+        if (fitting.isEmpty()) {
+            return null;
         }
-        for (int i = 0; i < keys.size() && !evidence.suffices(partitions); i++) {
-            evidence.keys.add(Bytes.of(keys.get(i)).checksum());
-        }
-        if (fitting.isEmpty() || !evidence.suffices(partitions)) {
+        long now = call.broker().loop.nowMicros();
+        ofConnection.add(keys, partitions, now);
+        ofClient.add(keys, partitions, now);
+        Evidence evidence = ofConnection.suffices(partitions) ? ofConnection : ofClient;
+        if (!evidence.suffices(partitions)) {
+            long standingMillis = Math.max(ofConnection.standingMillis(now), ofClient.standingMillis(now));
+            if (standingMillis > 0) {
+                fitting.forEach(hash -> propose(call, table, hash, standingMillis));
+            }
             return null;
         }
         Partitioner shown = evidence.fitting.iterator().next();
-        OfTable known = propose(call, table, shown, evidence);
+        OfTable known = propose(call, table, shown, 0);
         if (known.isAwaited) {
             return known.asked;
         }
@@ -123,15 +137,15 @@ final class KeyPlacement {
     }
 
     /** Batches wait for the answer only if none is fresh, and the last did not agree. */
-    private OfTable propose(Call<?> call, Feed table, Partitioner shown, Evidence evidence) {
-        OfTable known = remembered(byTable, new Proposal(table.identity(), shown), OfTable::new);
+    private OfTable propose(Call<?> call, Feed table, Partitioner shown, long standingMillis) {
+        OfTable known = remembered(byTable, new Proposal(table.identity(), shown, call.client(), standingMillis == 0), OfTable::new);
         long now = call.broker().loop.nowMicros();
         if (now >= known.askAgainAt) {
             known.isAwaited = now - ASK_AGAIN_MICROS >= known.askAgainAt && !known.inUse.equals(Optional.of(shown));
             known.askAgainAt = now + ASK_AGAIN_MICROS;
             var answer = call.caller()
                     .client
-                    .call(new ProposePartitioner(table.id(), shown, evidence.standingMillis(now)))
+                    .call(new ProposePartitioner(table.id(), shown, standingMillis, call.client()))
                     .thenApply(found -> Optional.of(found.partitioner()));
             known.asked = Futures.within(call.broker().loop, PATIENCE_MICROS, answer, known.inUse)
                     .thenAccept(inUse -> {

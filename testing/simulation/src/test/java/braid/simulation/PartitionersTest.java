@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,10 +32,7 @@ final class PartitionersTest extends Story {
 
     @Test
     void anotherHashIsRefusedOnEveryNodeAndAfterARestart() {
-        cluster.nodes.forEach(node -> node.host.crash());
-        cluster.nodes.forEach(SimNode::restart);
-        awaitHealth();
-        pass(2);
+        restartAll();
 
         assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
         assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::murmur2))
@@ -74,10 +72,50 @@ final class PartitionersTest extends Story {
     }
 
     @Test
+    void norIfAllNodesRestartInBetween() {
+        pass(150);
+        HandProducer standing = writeFewKeysOften();
+        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
+        restartAll();
+        standing.reconnect(2);
+
+        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
+        assertThat(write(standing, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
+    }
+
+    @Test
+    void aProducerIsRefusedThoughItTakesTurnsWithAnotherOfItsName() {
+        HandProducer right = new HandProducer(cluster, Library.LIBRDKAFKA.software, 1);
+        HandProducer wrong = new HandProducer(cluster, right.client.host, Library.LIBRDKAFKA.software, 1);
+        List<Errors> answers = new ArrayList<>();
+
+        for (String key : KEYS.subList(0, 30)) {
+            assertThat(write(right, List.of(key), PartitionersTest::murmur2)).containsOnly(Errors.NONE);
+            answers.addAll(write(wrong, List.of(key), PartitionersTest::crc32));
+        }
+
+        assertThat(answers).contains(Errors.INVALID_RECORD);
+    }
+
+    @ExpectedToFail
+    void anotherHashIsRefusedFromItsFirstKey() {
+        assertThat(write(Library.LIBRDKAFKA, 1, KEYS.subList(0, 11), PartitionersTest::crc32))
+                .as(ExpectedToFail.SYMPTOM)
+                .contains(Errors.INVALID_RECORD);
+    }
+
+    @Test
     void butIsRefusedIfItCameSecond() {
         pass(1);
 
         assertThat(write(writeFewKeysOften(), KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
+    }
+
+    private void restartAll() {
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        pass(2);
     }
 
     private HandProducer writeFewKeysOften() {
