@@ -19,6 +19,17 @@ A shard's new leader fetches the intakes' parts before it takes other writes, as
 
 **Test.** `LateKafkaWritesTest`.
 
-**What is left.** A round that is under way when its intake's shard goes down, or is cut off, is forwarded when that returns. A healthy shard cannot know of it. It must drop the part, save it late, or have waited,
-so whole batches, order and independent shards cannot all hold. To announce each round's keys to its shards before the commit would narrow the wait to those keys, for a round trip in every round. That was not built.
-`KnownIssuesTest` shows the case. The parts also still belong to no token.
+## A batch that went down with its intake
+
+A round that was under way when its intake's shard went down, or was cut off, was forwarded when that returned.
+
+**Fix.** [A late batch of which nothing is saved is withdrawn](../late-parts.md). Every batch, also a fetched part and a pinned round, now passes one check of its deadline, bars and losses (`LogEntrance`).
+
+**Cost.** A round has about 12 bytes more for each batch, and 2 for each of its shards. An intake's first part for a shard's leader is sent twice, to learn that leader's time. After a failover with unsaved parts,
+three more entries come before they are saved, and up to 2 s if another of their shards is down. A shard's new leader waits for that too.
+
+**Test.** `IntakeOutagesTest`, of which three cases failed before. On six real nodes, 13 of 13 keys ended on the failed value before, and none after.
+Six librdkafka producers then wrote 154,488 records through eight outages, each once and in order. Each was one run.
+
+**What is left.** A batch that is saved in part is still finished however late, and so is one whose other shard is down when the intake returns. `norDoesOneThatWasSavedInPart` is expected to fail.
+Parts belong to no token at the gate, since one holds the changes of many.

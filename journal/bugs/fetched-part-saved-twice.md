@@ -9,6 +9,4 @@ the intake's later parts and saves them. When the intake forwarded those, they w
 
 **Fix.** A batch must also be above its session's last saved number. That costs one more lookup.
 
-**Test.** `PermanentSessionsTest`. Both seeds pass with the fix.
-
-**What is left.** No scenario test calls a handover off under an intake's parts.
+**Tests.** `PermanentSessionsTest`, and `IntakeOutagesTest.aHandoverThatIsCalledOffSavesNoPartTwice`, which has three records twice without the fix. Both seeds pass with it.

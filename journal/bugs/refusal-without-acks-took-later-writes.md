@@ -12,4 +12,7 @@
 
 **Test.** `PlainProducersTest.withoutAcksTheWritesBehindARefusedOneAreSaved`.
 
-**What is left.** A missing topic or a node in trouble still closes the connection, so that the client asks for metadata. What a client's kernel drops at its exit never reaches a node.
+**A missing topic** still closed the connection, and so did any doubt about a batch. That also withdrew the earlier writes that were under way. Now no refusal closes it, unless the node sends its clients away.
+Such a producer learns of a lost topic only at its next request for metadata. The test is `soAreThoseAroundOneForAMissingTopic`.
+
+**What is left.** What a client's kernel drops at its exit never reaches a node.

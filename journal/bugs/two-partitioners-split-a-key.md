@@ -30,4 +30,21 @@ An independent test of clients had a murmur2 producer write 8 keys, too few to s
 Now a client that sent 32 batches before it showed a hash says when it began. If that was before the table's hash was shown, the register keeps both, each until its own records have passed retention.
 Handing the table over would only lock out the other producer. `PartitionersTest` has both orders.
 
-**What is left.** While both hashes hold, any producer may use either, and a key can be split. A node remembers a client's beginning only in memory: if it restarts before the client has shown its hash, the client is still refused.
+**What is left.** While both hashes hold, any producer may use either, and a key can be split.
+
+## A restart still locked it out, and one name hid two producers
+
+Only a node's memory knew when a client had begun. Now the node stores that in the table's register at the 32nd batch, for up to 64 pairs of client and hash. A client is known by its token, host and `client.id`, so one that
+moves to another host before it has shown its hash is still refused.
+
+Two producers with one `client.id` that took turns wiped out each other's evidence. Each connection now has its own too.
+
+**Cost.** Each client's first batch that shows a hash waits for a round trip, where only a node's first did.
+
+**Tests.** `norIfAllNodesRestartInBetween` and `aProducerIsRefusedThoughItTakesTurnsWithAnotherOfItsName`.
+
+**Why the first keys still pass.** With 4 partitions, a key that a program places on purpose fits CRC-32 one time in four. Its request is then the same, byte for byte, as that of a default librdkafka.
+An index of keys would not tell them apart either, since a program may send one key to every partition. `anotherHashIsRefusedFromItsFirstKey` is expected to fail.
+
+**Topics of one size that place keys apart (DC13).** The doctor now names tables partitioned by prefix too. A feed of 7 streams cannot match a new table of 7 on 12 shards: its streams are made of whole partitions,
+which were cut before it existed. To cut new tables by whole shards again would give some streams twice the keys, and would part them from the tables of 0.6.0.

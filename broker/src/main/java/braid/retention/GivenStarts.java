@@ -1,6 +1,5 @@
 package braid.retention;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.PartitionSet;
@@ -11,6 +10,7 @@ import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,9 @@ final class GivenStarts {
     }
 
     private static String keyOf(long reader, PartitionSet partitions) {
-        return String.format(Locale.ROOT, "kafka/started/%04d", Math.floorMod(
-                        reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
+        return String.format(
+                Locale.ROOT,
+                "kafka/started/%04d",
+                Math.floorMod(reader + Arrays.toString(partitions.bounds()).hashCode(), PLACES));
     }
 }

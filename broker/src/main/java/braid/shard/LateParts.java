@@ -38,7 +38,9 @@ public final class LateParts {
         }
         long through = Math.max(barIn(known), parts.last());
         Put put = new Put(
-                keyOf(session), known == null ? Put.ABSENT : known.stamp(), Records.encode(Bar.class, new Bar(through)));
+                keyOf(session),
+                known == null ? Put.ABSENT : known.stamp(),
+                Records.encode(Bar.class, new Bar(through)));
         // An entry that was drafted before the bar is applied by the time that the shard is closed.
         return shard.update(List.of(put), RegisterRoom.Limit.RESERVE)
                 .thenCompose(barred -> shard.closeForRecord())

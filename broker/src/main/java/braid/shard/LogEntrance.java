@@ -1,8 +1,8 @@
 package braid.shard;
 
-import braid.model.ErrorCode;
 import braid.catalog.Catalog;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
 import java.util.concurrent.CompletableFuture;

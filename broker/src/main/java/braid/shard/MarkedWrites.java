@@ -1,9 +1,9 @@
 package braid.shard;
 
-import braid.protocol.LeaderTime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.BraidException;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Block;
 import braid.wire.Bytes;
@@ -108,7 +108,11 @@ public final class MarkedWrites {
     private CompletableFuture<Long> propose(Batch batch, Block block, ProducerMarks marks) {
         BraidException refusal = shard.registers().refusalOf(marks.puts());
         return refusal == null
-                ? LogEntrance.submit(shard, leading.context.catalog(), batch, block.withRoom(shard.room().kib()).withMarks(marks))
+                ? LogEntrance.submit(
+                        shard,
+                        leading.context.catalog(),
+                        batch,
+                        block.withRoom(shard.room().kib()).withMarks(marks))
                 : CompletableFuture.failedFuture(refusal);
     }
 }

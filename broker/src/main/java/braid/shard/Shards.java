@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.BarParts;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -20,6 +19,7 @@ import braid.raft.Checkpoint;
 import braid.replication.Replica;
 import braid.replication.Replicas;
 import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.shard.ShardProtocol.BarParts;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.shard.LateParts;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -8,6 +7,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Append;
+import braid.shard.LateParts;
 import braid.shard.LogEntrance;
 import braid.shard.OwedParts;
 import braid.shard.Registers.Put;
@@ -108,8 +108,7 @@ final class ColdStart {
     private CompletableFuture<Backlog> fetch(Register sender) {
         int intake = Integer.parseInt(sender.key().substring(SENDERS.length()));
         long left = isCold(sender) ? begunAt + PATIENCE_MICROS - context.loop().nowMicros() : 0;
-        return fetch(intake, Math.max(left, WARM_PATIENCE_MICROS))
-                .exceptionallyCompose(busy -> fetch(sender));
+        return fetch(intake, Math.max(left, WARM_PATIENCE_MICROS)).exceptionallyCompose(busy -> fetch(sender));
     }
 
     /** Fails if the intake is there, and is about to have its parts ready. */
@@ -134,7 +133,8 @@ final class ColdStart {
                     context.leaders().callOnce(request),
                     backlog::complete,
                     refusal -> context.loop().schedule(PAUSE_MICROS, () -> {
-                        if (refusal.code() == ErrorCode.BUSY && context.loop().nowMicros() < begunAt + PATIENCE_MICROS) {
+                        if (refusal.code() == ErrorCode.BUSY
+                                && context.loop().nowMicros() < begunAt + PATIENCE_MICROS) {
                             backlog.completeExceptionally(refusal);
                         } else {
                             ask(intake, backlog);
@@ -152,14 +152,18 @@ final class ColdStart {
         for (Backlog backlog : backlogs) {
             long stamp = Long.MIN_VALUE;
             // The intake numbers a barred part anew, and all that follow it.
-            for (int i = 0; i < backlog.parts().size() && !LateParts.isBarred(shard, backlog.parts().get(i)); i++) {
+            for (int i = 0;
+                    i < backlog.parts().size()
+                            && !LateParts.isBarred(shard, backlog.parts().get(i));
+                    i++) {
                 stamp = Math.max(stamp, backlog.stamps()[i]);
                 parts.add(new Dated(stamp, backlog.parts().get(i)));
             }
         }
         parts.sort(Comparator.comparingLong(Dated::stamp));
         List<CompletableFuture<Long>> entries = new ArrayList<>();
-        parts.forEach(each -> entries.add(LogEntrance.submit(shard, context.catalog(), each.part, new Append(List.of(each.part)))));
+        parts.forEach(each ->
+                entries.add(LogEntrance.submit(shard, context.catalog(), each.part, new Append(List.of(each.part)))));
         return Futures.all(entries)
                 .thenCompose(saved -> Futures.all(senders.stream()
                         .filter(this::isCold)

@@ -1,25 +1,25 @@
 package braid.topic;
 
-import braid.protocol.Deadlines;
-import java.util.ArrayList;
-import java.util.function.IntPredicate;
-import java.util.function.BooleanSupplier;
-import java.util.function.BiConsumer;
-import braid.shard.ShardProtocol.BarredParts;
-import braid.shard.ShardProtocol.BarParts;
-import braid.peer.NodeContext;
-import braid.peer.Leaders;
-import braid.link.Futures;
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.ShardProtocol.BarParts;
+import braid.shard.ShardProtocol.BarredParts;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,12 @@ final class Forwarder {
     private long lifeMicros = LIFE_MICROS;
 
     /** {@code mayWithdraw} and {@code onBarred} take a shard. */
-    Forwarder(NodeContext context, int intake, Consumer<Batch> proxy, IntPredicate mayWithdraw, BiConsumer<Integer, BarredParts> onBarred) {
+    Forwarder(
+            NodeContext context,
+            int intake,
+            Consumer<Batch> proxy,
+            IntPredicate mayWithdraw,
+            BiConsumer<Integer, BarredParts> onBarred) {
         this.loop = context.loop();
         this.leaders = context.leaders();
         this.intake = intake;
@@ -182,7 +187,13 @@ final class Forwarder {
             proxy.accept(first.until(deadlinesOf(first.shard()).next()));
         } else if (!queue.isAsking) {
             queue.isAsking = true;
-            askForBar(queue, new BarParts(first.shard(), intake, first.number(), queue.batches.getLast().number()));
+            askForBar(
+                    queue,
+                    new BarParts(
+                            first.shard(),
+                            intake,
+                            first.number(),
+                            queue.batches.getLast().number()));
         }
     }
 

@@ -1,9 +1,5 @@
 package braid.topic;
 
-import braid.shard.ShardProtocol.BarredParts;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -28,12 +24,16 @@ import braid.shard.LossJudge;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.BarredParts;
 import braid.topic.TopicProtocol.Backlog;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -426,7 +426,8 @@ final class Intake {
 
     private boolean areBarsDue() {
         return !bars.isEmpty()
-                && (bars.size() == forwarder.inDoubt().cardinality() || context.loop().nowMicros() >= barsDueAt);
+                && (bars.size() == forwarder.inDoubt().cardinality()
+                        || context.loop().nowMicros() >= barsDueAt);
     }
 
     /** Commits the rounds without their barred parts, and starts again from them. */
@@ -531,7 +532,12 @@ final class Intake {
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
         long madeAt = context.loop().nowMicros();
-        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(List.of(round), submissions, madeAt));
+        commit(
+                puts,
+                round.lastNumber(),
+                head.recoveries,
+                submissions,
+                () -> forward(List.of(round), submissions, madeAt));
     }
 
     /** Adds the puts that leave only their unsaved parts of the rounds that are set aside, and returns the bytes of those. */
@@ -644,7 +650,8 @@ final class Intake {
         if (closed) {
             close();
         } else {
-            forwarder.add(rounds.stream().flatMap(round -> round.batches().stream()).toList(), madeAt);
+            forwarder.add(
+                    rounds.stream().flatMap(round -> round.batches().stream()).toList(), madeAt);
         }
     }
 

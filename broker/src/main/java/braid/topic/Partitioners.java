@@ -1,11 +1,9 @@
 package braid.topic;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
-import braid.link.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers by which hash a pinned table's keys are placed, in a register of its first partition's shard. The first hash that
@@ -64,7 +64,11 @@ final class Partitioners {
             int shard = feed.tables().get(0).shardOf(0);
             return context.leaders()
                     .call(new NotePartitioner(
-                            shard, feed.identity(), proposal.partitioner(), proposal.standingMillis(), proposal.client()));
+                            shard,
+                            feed.identity(),
+                            proposal.partitioner(),
+                            proposal.standingMillis(),
+                            proposal.client()));
         });
     }
 
@@ -92,7 +96,8 @@ final class Partitioners {
         uses.removeIf(use -> hasEnded.test(use.renewedMillis));
         standing.removeIf(each -> hasEnded.test(each.renewedMillis));
         Use own = find(uses, note.partitioner()).orElse(null);
-        Standing stood = standing.stream().filter(each -> each.made(note)).findFirst().orElse(null);
+        Standing stood =
+                standing.stream().filter(each -> each.made(note)).findFirst().orElse(null);
         boolean cameFirst = stood != null
                 || uses.stream().allMatch(use -> note.standingMillis() > Math.max(0, now - use.shownMillis));
         if (note.standingMillis() > 0) {
@@ -109,7 +114,9 @@ final class Partitioners {
 
     private static PartitionerInUse answer(List<Use> uses, NotePartitioner note) {
         return new PartitionerInUse(
-                uses.isEmpty() || find(uses, note.partitioner()).isPresent() ? note.partitioner() : uses.get(0).partitioner);
+                uses.isEmpty() || find(uses, note.partitioner()).isPresent()
+                        ? note.partitioner()
+                        : uses.get(0).partitioner);
     }
 
     private static Optional<Use> find(List<Use> uses, Partitioner partitioner) {

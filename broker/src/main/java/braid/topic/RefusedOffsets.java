@@ -1,6 +1,5 @@
 package braid.topic;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.Predicate.not;
@@ -19,6 +18,7 @@ import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -1,15 +1,16 @@
 package braid.topic;
 
-import braid.shard.Registers.Register;
 import static java.util.Objects.requireNonNull;
-import java.util.Locale;
+
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
 import braid.wire.Records;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * What one entry of an {@link Intake} adds.

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import java.util.Arrays;
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
@@ -16,6 +15,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -109,7 +109,11 @@ final class Splitter {
             out.writeRaw(in.array(), start, length);
             added[shard] += out.size() - before;
         }
-        origins.add(Origin.of(batch, targets, Arrays.stream(targets).map(shard -> added[shard]).toArray(), print));
+        origins.add(Origin.of(
+                batch,
+                targets,
+                Arrays.stream(targets).map(shard -> added[shard]).toArray(),
+                print));
     }
 
     long weight() {

@@ -69,7 +69,9 @@ final class TopicDoctor {
                         new Cuts(table.ranges(), table.evenRanges(), even), cuts -> table.fits(layout));
                 Placement hashed = fits ? fitting : Placement.of(table);
                 Placement placement = table.pinned() && partitions > 1 ? Placement.BY_PRODUCER : hashed;
-                names.computeIfAbsent(new Keys(placement, partitions > 1 ? table.delimiter() : ""), absent -> new HashSet<>()).add(topic.name());
+                names.computeIfAbsent(
+                                new Keys(placement, partitions > 1 ? table.delimiter() : ""), absent -> new HashSet<>())
+                        .add(topic.name());
             }
         }
         Set<String> apart = new TreeSet<>();

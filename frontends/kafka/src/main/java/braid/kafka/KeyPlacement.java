@@ -89,7 +89,8 @@ final class KeyPlacement {
     /** Returns null if a batch may be saved now, or what it must wait for before it asks again. Throws if it may not be. */
     @Nullable
     CompletableFuture<?> admit(Call<?> call, Feed table, int partition, Bytes changes) {
-        Evidence ofConnection = remembered(byConnection, new Source(call.connection().id, table.identity()), Evidence::new);
+        Evidence ofConnection =
+                remembered(byConnection, new Source(call.connection().id, table.identity()), Evidence::new);
         Set<Partitioner> fitting = ofConnection.fitting;
         fitting.removeIf(hash -> call.isFromJava() && hash != Partitioner.MURMUR2);
         List<byte[]> keys = fitting.isEmpty() ? List.of() : keysIn(changes);
@@ -138,7 +139,8 @@ final class KeyPlacement {
 
     /** Batches wait for the answer only if none is fresh, and the last did not agree. */
     private OfTable propose(Call<?> call, Feed table, Partitioner shown, long standingMillis) {
-        OfTable known = remembered(byTable, new Proposal(table.identity(), shown, call.client(), standingMillis == 0), OfTable::new);
+        OfTable known = remembered(
+                byTable, new Proposal(table.identity(), shown, call.client(), standingMillis == 0), OfTable::new);
         long now = call.broker().loop.nowMicros();
         if (now >= known.askAgainAt) {
             known.isAwaited = now - ASK_AGAIN_MICROS >= known.askAgainAt && !known.inUse.equals(Optional.of(shown));

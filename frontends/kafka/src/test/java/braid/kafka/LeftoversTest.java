@@ -84,7 +84,7 @@ final class LeftoversTest {
 
     /** The producer cannot be told, as on Apache Kafka. */
     @Test
-    void aRefusedWriteEndsTheConnectionAndTheDoctorWarns(@TempDir Path folder) throws IOException {
+    void aRefusedWriteLeavesTheConnectionOpenAndTheDoctorWarns(@TempDir Path folder) throws IOException {
         try (var cluster = new TestCluster(folder, ClusterPlan.of(1))) {
             BooleanSupplier warns = () -> cluster.braid.await(cluster.braid.call(new Diagnose())).findings().stream()
                     .anyMatch(finding -> finding.ailment() == Ailment.RECORDS_DROPPED);
@@ -93,7 +93,7 @@ final class LeftoversTest {
 
             wires.get(0).send(write(0, "for a table that is not there"), 9);
 
-            assertThat(wires.get(0).socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(wires.get(0).newProducer()).isNotNegative();
             TestCluster.await("the doctor's warning", warns);
             assertThat(cluster.hasLogged(0, "may have lost records")).isTrue();
         }

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.host.real.Address;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

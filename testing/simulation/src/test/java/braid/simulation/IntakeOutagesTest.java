@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.time.Duration;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,11 +8,12 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
-import java.util.function.Supplier;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +91,10 @@ final class IntakeOutagesTest extends Story {
         for (int batch = 0; batch < 400; batch++) {
             var unused = send(0, 2 + batch, "value" + batch, OTHER);
             if (batch % 100 == 10) {
-                leader.node().shards().replicas().transferLeadership(OTHER, followerOf(OTHER).id());
+                leader.node()
+                        .shards()
+                        .replicas()
+                        .transferLeadership(OTHER, followerOf(OTHER).id());
             }
             world.runFor(11_000);
         }

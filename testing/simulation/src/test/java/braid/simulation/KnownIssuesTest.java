@@ -3,7 +3,6 @@ package braid.simulation;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;

@@ -1,12 +1,12 @@
 package braid.simulation;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.SimKafkaProducer.Library;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package braid.audit.drive;
 
-import java.util.Locale;
 import braid.audit.record.Event;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

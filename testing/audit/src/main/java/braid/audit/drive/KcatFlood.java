@@ -1,6 +1,5 @@
 package braid.audit.drive;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import braid.audit.record.Event.Flooded;
@@ -15,6 +14,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 

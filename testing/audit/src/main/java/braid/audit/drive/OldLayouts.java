@@ -1,6 +1,5 @@
 package braid.audit.drive;
 
-import java.util.Locale;
 import braid.audit.drive.FrontendProbe.Frontend;
 import braid.audit.drive.FrontendProbe.Mark;
 import braid.audit.record.Event.Probed;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
