@@ -226,9 +226,10 @@ final class Nodes {
             return;
         }
         Link link = route.link();
+        Request<R> sent = request.delayedBy(loop.nowMicros() - (deadline - timeoutMicros));
         Futures.whenDone(
                 loop,
-                route.hasAlternative() ? link.callUntilDoubted(request) : link.call(request),
+                route.hasAlternative() ? link.callUntilDoubted(sent) : link.call(sent),
                 reply -> result.complete(feeds.shareIn(reply)),
                 refusal -> {
                     BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;

@@ -25,11 +25,13 @@ final class ReaderOpener {
     private final LoopGate gate;
     private final PageRouter switchboard;
     private final ReadOptions options;
+    private final long askedAt;
 
     ReaderOpener(LoopGate gate, PageRouter switchboard, ReadOptions options) {
         this.gate = gate;
         this.switchboard = switchboard;
         this.options = options;
+        this.askedAt = switchboard.nodes.loop.nowMicros();
     }
 
     CompletableFuture<Reader> openReader() {
@@ -130,7 +132,7 @@ final class ReaderOpener {
     }
 
     private CompletableFuture<Located> locate(Locate request) {
-        return switchboard.nodes.call(request, options.via);
+        return switchboard.nodes.call(request.delayedBy(switchboard.nodes.loop.nowMicros() - askedAt), options.via);
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {

@@ -86,6 +86,11 @@ public final class Start {
         return new Start(cursors, other.edge, other.value);
     }
 
+    /** Returns the same start for an attempt that is made so much later. Only an age differs. */
+    public Start delayedBy(Duration delay) {
+        return edge == Edge.AGE ? new Start(cursors, edge, value + delay.toMillis()) : this;
+    }
+
     boolean isEarliest() {
         return edge == Edge.EARLIEST;
     }

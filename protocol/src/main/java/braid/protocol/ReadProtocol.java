@@ -105,6 +105,11 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         public Locate(int feed, List<Integer> streams, Edge edge) {
             this(feed, streams, edge, false);
         }
+
+        @Override
+        public Locate delayedBy(long micros) {
+            return edge == Edge.AGE ? new Locate(feed, streams, edge, firstLayout, millis + micros / 1000) : this;
+        }
     }
 
     /**

@@ -84,6 +84,7 @@ final class TailCommand extends ClientCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many changes.")
     long limit = Long.MAX_VALUE;
 
+    private final long begunAtNanos = System.nanoTime();
     private volatile @Nullable BraidException lastRefusal;
 
     @Override
@@ -124,16 +125,21 @@ final class TailCommand extends ClientCommand {
     }
 
     private void read(BraidClient client, Start start) throws IOException {
-        ReadOptions options = ReadOptions.feed(feed).from(start);
+        ReadOptions options = ReadOptions.feed(feed);
         if (stream != null) {
             options.streams(stream);
         } else if (partition != null) {
             options.partition(partition);
         }
-        try (Reader reader = awaitPatiently(client, () -> client.openReader(untilNow ? options.untilNow() : options))) {
+        try (Reader reader = awaitPatiently(
+                client, () -> client.openReader((untilNow ? options.untilNow() : options).from(asOfNow(start))))) {
             StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
             print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
         }
+    }
+
+    private Start asOfNow(Start start) {
+        return start.delayedBy(Duration.ofNanos(System.nanoTime() - begunAtNanos));
     }
 
     /** Repeats a step of the opening for as long as an outage lasts, and says why it waits. */
@@ -174,13 +180,16 @@ final class TailCommand extends ClientCommand {
         GroupOptions options = GroupOptions.of(name, feed)
                 .workerName("tail-" + ProcessHandle.current().pid())
                 .manualProgress();
-        if (from != null) {
-            options.startingAt(Starts.parse(from));
-        }
+        Start start = from == null ? null : Starts.parse(from);
         if (stream != null) {
             options.streams(stream);
         }
-        GroupWorker worker = awaitPatiently(client, () -> client.joinAsync(untilNow ? options.untilNow() : options));
+        GroupWorker worker = awaitPatiently(client, () -> {
+            if (start != null) {
+                options.startingAt(asOfNow(start));
+            }
+            return client.joinAsync(untilNow ? options.untilNow() : options);
+        });
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
         // As a resource, a failure to leave does not hide the failure that ended the reading.
         try (OnInterrupt interrupt = new OnInterrupt();

@@ -1,0 +1,31 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StartByAgeTest extends Story {
+    /** The nodes of shard 0 have the catalog too, so there the feed's description waits, and else only the start. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anAgeCountsFromTheCallThoughItWaitsOutAnOutage(int shard) {
+        start(6, 2, 20, 1);
+        save(20, i -> "old" + i);
+        pass(10);
+        save(20, i -> "wanted" + i);
+        List<SimNode> paused = cluster.replicasOf(shard).subList(1, 3);
+        paused.forEach(node -> node.host.pause());
+        world.schedule(8_000_000, () -> paused.forEach(node -> node.host.resume()));
+
+        assertThat(read(ReadOptions.feed("changes")
+                        .from(Start.ago(Duration.ofSeconds(2)))
+                        .untilNow()))
+                .hasSize(20)
+                .allMatch(change -> change.keyText().startsWith("wanted"));
+    }
+}
