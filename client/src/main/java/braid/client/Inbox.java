@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +95,7 @@ final class Inbox {
 
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
-    private final LoopGate gate;
+    final LoopGate gate;
     private final ArrayDeque<Slot> turns = new ArrayDeque<>();
     private Runnable onReady = () -> {};
     private int waiting;
@@ -117,13 +118,22 @@ final class Inbox {
     }
 
     /** Returns the next batch or null. Throws a failure once the batches that came before it are taken. */
-    synchronized @Nullable Batch take() {
-        if (turns.isEmpty() || closed) {
-            sleep();
-            return null;
+    @Nullable
+    Batch take() {
+        return take(batch -> true);
+    }
+
+    /** The same, but passes over the streams whose next batch is not wanted. */
+    synchronized @Nullable Batch take(Predicate<Batch> wanted) {
+        for (int left = closed ? 0 : turns.size(); left > 0; left--) {
+            if (wanted.test(turns.element().batches.element())) {
+                asleep = false;
+                return turns.remove().take();
+            }
+            turns.add(turns.remove());
         }
-        asleep = false;
-        return turns.remove().take();
+        sleep();
+        return null;
     }
 
     /** Notes that the consumer has nothing to do, or throws if it never will. */

@@ -8,9 +8,11 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,8 @@ public final class Reader implements Source {
         this.intake = intake;
         this.start = start;
         intake.onAllComplete(intake.inbox::complete);
-        start.forEach(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
+        // A node opens streams in the order of asking, and thousands take a while. So the oldest go first.
+        start.stream().sorted(Comparator.comparingLong(cursor -> cursor.position().stamp())).forEachOrdered(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
         intake.connect();
     }
 
@@ -66,6 +69,14 @@ public final class Reader implements Source {
 
     @Override
     public @Nullable Batch poll() {
+        return pollIf(batch -> true);
+    }
+
+    /**
+     * Like {@link #poll()}, but a stream whose next batch is not wanted keeps it for a later poll. {@link #onReady} does not announce that
+     * batch again. The test must be quick, and must not use this reader.
+     */
+    public @Nullable Batch pollIf(Predicate<Batch> wanted) {
         Batch last = atHandOff;
         if (last != null && last.hasUnseenHandOff()) {
             throw new BraidException(
@@ -74,7 +85,7 @@ public final class Reader implements Source {
                                     .formatted(last.stream())
                             + " Reader.pass(), or read in a group or the whole feed, which need neither.");
         }
-        Batch batch = intake.inbox.take();
+        Batch batch = intake.inbox.take(wanted);
         if (batch != null && batch.holdsStream()) {
             atHandOff = batch;
         }
@@ -88,6 +99,17 @@ public final class Reader implements Source {
     public void pass(int stream) {
         Subscription subscription = streams.get(stream);
         require(subscription != null && subscription.slot.pass(), "Stream %d is not at a hand-off.", stream);
+    }
+
+    /**
+     * Asks that a stream's cursor soon reach a stamp, even if the stream is idle. Take the stamp from a batch with changes of another
+     * stream. Any thread may call.
+     */
+    public void askForProgress(int stream, long stamp) {
+        Subscription subscription = streams.get(stream);
+        if (subscription != null) {
+            intake.inbox.gate.execute(() -> subscription.await(stamp));
+        }
     }
 
     /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */

@@ -34,6 +34,9 @@ final class Subscription {
     /** What the node may still send. */
     private int credit;
 
+    /** The stamp that the consumer last asked the stream to reach. */
+    private long awaited = Long.MIN_VALUE;
+
     private boolean served;
     private boolean stopped;
 
@@ -77,6 +80,13 @@ final class Subscription {
         if (link != null) {
             unsubscribe();
             subscribe();
+        }
+    }
+
+    void await(long stamp) {
+        if (stamp > awaited) {
+            awaited = stamp;
+            sendAwaited();
         }
     }
 
@@ -176,6 +186,13 @@ final class Subscription {
         link.send(new Subscribe(id, view, position, lineage, credit, intake.group));
         if (intake.lastStamp != SubscriptionSet.NEVER) {
             link.send(new Await(id, intake.lastStamp));
+        }
+        sendAwaited();
+    }
+
+    private void sendAwaited() {
+        if (link != null && position.completeStamp() < awaited) {
+            link.send(new Await(id, awaited));
         }
     }
 

@@ -67,8 +67,10 @@ final class ResponsePump {
             return false;
         }
 
-        /** Hears that the answer has no room for more. */
-        default void onFull() {}
+        /** Returns what orders the batches of several streams, or null if the group reads only one. */
+        default @Nullable OldestFirst orderOf(OpenReader reader, Collection<ReadPosition> places) {
+            return null;
+        }
 
         /** Ends the answer, which has come to a place in each of its streams. */
         default void end(Answer answer, Collection<ReadPosition> places, boolean finished) throws IOException {
@@ -83,6 +85,7 @@ final class ResponsePump {
     private final Answer answer;
     private final Reader reader;
     private final @Nullable Group group;
+    private final @Nullable OldestFirst order;
     private final MemoryBudget.Share held;
     private final TreeMap<Integer, ReadPosition> places = new TreeMap<>();
     private final Map<Integer, Cursor> starts = new HashMap<>();
@@ -121,6 +124,7 @@ final class ResponsePump {
         this.opening = open.opening();
         answer.dateBy(reader::dates);
         this.group = group;
+        this.order = group == null ? null : group.orderOf(open, places.values());
         this.held = exchange.newShare(this::onEvicted);
         for (ReadPosition place : open.places()) {
             places.put(place.cursor().stream(), place);
@@ -144,14 +148,15 @@ final class ResponsePump {
             return;
         }
         ended = true;
-        if (group != null && batch == null && !refused && !isFull()) {
+        boolean hasAllStreams = order == null || !order.lacksStreams();
+        if (group != null && batch == null && !refused && !isFull() && hasAllStreams) {
             released = group.keep(reader, places.values());
         }
         batch = null;
         if (group == null) {
             answer.end(place(), finished);
         } else {
-            group.end(answer, places.values(), finished);
+            group.end(answer, places.values(), finished && hasAllStreams);
         }
     }
 
@@ -177,7 +182,7 @@ final class ResponsePump {
             if (group != null) {
                 group.silentStreams().forEach(awaited::remove);
             }
-            pageEnd = new PageEnd(loop, awaited, () -> exchange.attempt(() -> end(false)));
+            pageEnd = new PageEnd(loop, awaited, () -> exchange.attempt(() -> onDue(false)));
             exchange.onEnd(pageEnd::cancel);
         }
         exchange.onRefusal(this::onRefusal);
@@ -208,12 +213,16 @@ final class ResponsePump {
             end(true);
             return;
         }
+        if (batch == null && order != null && (order.isDue() || (answer.changes() > 0 && order.isExhausted()))) {
+            end(false);
+            return;
+        }
         if (moved) {
             answer.progress(place());
             held.onProgress();
         }
         held.set(answer.unsentBytes()
-                + (batch == null ? 0 : heldWith(batch.page().weight())));
+                + (batch == null ? heldBack() : heldWith(batch.page().weight())));
         if (batch != null && !checking && exchange.isWritable()) {
             exchange.resume();
         }
@@ -227,9 +236,13 @@ final class ResponsePump {
         return batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
     }
 
+    private long heldBack() {
+        return order == null ? 0 : order.heldBytes();
+    }
+
     private boolean hasBatch() {
         if (batch == null && !hasEnded()) {
-            batch = reader.poll();
+            batch = order == null ? reader.poll() : order.poll();
             taken = batch == null ? taken : batch.after();
         }
         return batch != null;
@@ -273,9 +286,6 @@ final class ResponsePump {
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
-            if (group != null) {
-                group.onFull();
-            }
             end(batch == null && reader.isFinished() && !isAtHandOff());
         } else if (pageEnd != null && !query.untilNow() && answer.changes() > 0) {
             pageEnd.onBatch(reader.dates()
@@ -296,6 +306,7 @@ final class ResponsePump {
             if (pageEnd == null || places.size() == 1) {
                 end(false);
             } else {
+                setAtHandOff(arrival.stream(), true);
                 pageEnd.onArrival();
             }
             return;
@@ -304,6 +315,7 @@ final class ResponsePump {
             if (hasEnded()) {
                 return;
             }
+            setAtHandOff(arrival.stream(), !givers.isEmpty());
             if (givers.isEmpty()) {
                 places.put(arrival.stream(), ReadPosition.at(arrival));
                 reader.pass(arrival.stream());
@@ -318,9 +330,10 @@ final class ResponsePump {
         });
     }
 
-    /** Returns whether a reader has come to a hand-off, rather than started at it. */
-    static boolean isArrival(Reader reader, Cursor handOff) {
-        return reader.start().stream().anyMatch(at -> at.stream() == handOff.stream() && at.compareTo(handOff) < 0);
+    private void setAtHandOff(int stream, boolean waits) {
+        if (order != null) {
+            order.setAtHandOff(stream, waits);
+        }
     }
 
     private void onRefusal(BraidException refusal) throws IOException {
@@ -357,9 +370,6 @@ final class ResponsePump {
     }
 
     private void onEvicted() throws IOException {
-        if (group != null) {
-            group.onFull();
-        }
         onRefusal(new BraidException(
                 ErrorCode.OVERLOADED,
                 "This node is short of memory for its readers, and this one had waited longest. Resume from your last cursor.",
@@ -368,6 +378,15 @@ final class ResponsePump {
 
     private void onPatienceSpent() throws IOException {
         if (query.isPage() || isAtHandOff()) {
+            onDue(answer.changes() == 0);
+        }
+    }
+
+    private void onDue(boolean hasNothing) throws IOException {
+        if (order != null && exchange.isWritable()) {
+            order.onDue(hasNothing);
+        }
+        if (order == null || !exchange.isWritable() || order.isDue()) {
             end(false);
         }
     }

@@ -27,14 +27,14 @@ final class Site {
     /** What the bodies of this loop's other requests than writes have become. They have their own limit, so that a commit never waits for writes. */
     long bodyBytes;
 
-    final Backlogs backlogs;
+    final StuckStreams stuckStreams;
     final KeptReaders keptReaders;
 
     Site(FrontendContext context) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
-        this.backlogs = new Backlogs(loop);
+        this.stuckStreams = new StuckStreams(loop);
         this.keptReaders = new KeptReaders(loop, context::newShare);
         this.origins = new OriginGuard(context);
         this.excerpts = new JsonPageCache(context);

@@ -1,5 +1,6 @@
 package braid.http;
 
+import java.util.BitSet;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -30,6 +31,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -61,9 +63,6 @@ final class WorkerRequest {
     /** An empty page that waits for the coordinator to catch up is held this long, or its worker would ask without a pause. */
     private static final long ASK_AGAIN_MICROS = 250_000;
 
-    /** After the choice of a page's streams has waited in vain, pages have all streams for this long. */
-    private static final long NO_CHOICE_MICROS = 10_000_000;
-
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
 
@@ -77,6 +76,9 @@ final class WorkerRequest {
     private final String group;
     private final WorkerId id;
     private final int recoveriesAtStart;
+
+    /** Completes when the worker has gained a stream during its page, or must give one up. */
+    private final CompletableFuture<Boolean> news = new CompletableFuture<>();
 
     /** Until then the group cannot have given the worker's streams away for its silence. */
     private long leaseEnd = Long.MIN_VALUE;
@@ -161,19 +163,16 @@ final class WorkerRequest {
         }
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
-        Holding holding = new Holding(query, synced);
-        LaggingStreamPicker choice = new LaggingStreamPicker(site, exchange, query, holding, checkpoints);
-        var opened = choice.choose(site.backlogs.take(id.member())).thenCompose(streams -> {
-            if (choice.isOutOfTime()) {
-                site.backlogs.noteAfter(NO_CHOICE_MICROS, id.member());
-            } else if (streams.size() < checkpoints.size()) {
-                site.backlogs.note(id.member());
-            }
-            return readerAt(streams, query, synced);
-        });
-        CompletableFuture<Boolean> news = new CompletableFuture<>();
         listen(synced, () -> news.complete(true));
-        exchange.when(opened, reader -> {
+        // A reader until now does not open with a silent stream. The page waits for that only once the others have nothing.
+        Set<Integer> leftOut = query.untilNow() ? Set.copyOf(synced.silent()) : Set.of();
+        List<Cursor> answering = checkpoints.stream().filter(at -> !leftOut.contains(at.stream())).toList();
+        readFrom(answering.isEmpty() ? checkpoints : answering, query, synced);
+    }
+
+    private void readFrom(List<Cursor> streams, Query query, Synced synced) {
+        Holding holding = new Holding(query, synced);
+        exchange.when(readerAt(streams, query, synced), reader -> {
             ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
             readout.start();
             exchange.when(news, heard -> readout.end(false));
@@ -327,13 +326,25 @@ final class WorkerRequest {
         }
 
         @Override
-        public void onFull() {
-            site.backlogs.note(id.member());
+        public OldestFirst orderOf(OpenReader reader, Collection<ReadPosition> places) {
+            BitSet stuck = site.stuckStreams.of(id.member());
+            synced.silent().forEach(stuck::set);
+            var patience = new OldestFirst.Patience(
+                    site.stuckStreams.takePatienceMicros(id.member()),
+                    stuck,
+                    (streams, stamp) -> site.stuckStreams.add(id.member(), streams, stamp, this::openProbe));
+            return new OldestFirst(site.loop, exchange, patience, reader, places);
+        }
+
+        private CompletableFuture<Reader> openProbe(Cursor after) {
+            return exchange.client().openReader(query.readOptions(Start.after(List.of(after)), site));
         }
 
         @Override
         public void end(Answer answer, Collection<ReadPosition> places, boolean finished) throws IOException {
-            if (finished && places.size() == synced.grants().size() && !synced.moreToCome()) {
+            if (finished && answer.changes() == 0 && places.size() < synced.grants().size()) {
+                readFrom(synced.grants().stream().map(Grant::start).toList(), query, synced);
+            } else if (finished && places.size() == synced.grants().size() && !synced.moreToCome()) {
                 exchange.when(Futures.within(site.loop, CONFIRM_MICROS, groupHasAllStreams(), false), hasAll -> {
                     coordinatorIsBehind = !hasAll;
                     sendSoon(answer, places, hasAll);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,14 +69,15 @@ final class ManualTest extends FrontendFixture {
         try (Script one = Script.start("python", program, folder);
                 Script other = Script.start("python", program, folder)) {
             while (holders().size() < 2) {
-                Thread.sleep(50);
+                pauseBeside(one, other);
             }
             curl.post(changes, lines(0, 100)).ok();
             curl.post("/v1/feeds/" + table + "/resize", "{\"streams\": 2}").ok();
             curl.post(changes, lines(100, 200)).ok();
             while (curl.get("/v1/groups/billing").ok().get("lag_changes").asInt(-1) != 0) {
-                Thread.sleep(50);
+                pauseBeside(one, other);
             }
+            pauseBeside(one, other);
 
             List<String> ofOne = one.stop();
             List<String> ofOther = other.stop();
@@ -84,6 +86,34 @@ final class ManualTest extends FrontendFixture {
             assertThat(Stream.concat(ofOne.stream(), ofOther.stream()))
                     .map(line -> line.substring(line.indexOf(' ') + 1))
                     .containsExactlyInAnyOrderElementsOf(numbers(0, 200));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aPythonProgramGoesOnAfterARetryableRefusalAndALostConnection(int example) throws Exception {
+        byte[] page = """
+                {"worker": "w", "changes": [{"key": "k", "value": "v"}], "cursor": "c", "commit": {}, "finished": true}
+                """.getBytes(UTF_8);
+        AtomicInteger requests = new AtomicInteger();
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/", exchange -> {
+            try (exchange) {
+                int request = requests.incrementAndGet();
+                if (request == 1) {
+                    exchange.sendResponseHeaders(503, -1);
+                } else if (request > 2) {
+                    exchange.sendResponseHeaders(200, page.length);
+                    exchange.getResponseBody().write(page);
+                }
+            }
+        });
+        node.start();
+        String source = examples("python", "127.0.0.1:" + node.getAddress().getPort(), table).get(example);
+        try (Script script = Script.start("python", source, folder)) {
+            assertThat(script.nextLine()).isEqualTo("k v");
+        } finally {
+            node.stop(0);
         }
     }
 
@@ -120,6 +150,12 @@ final class ManualTest extends FrontendFixture {
                 .results()
                 .map(block -> block.group(1).replace("127.0.0.1:7401", address).replace("/orders/", "/" + table + "/"))
                 .toList();
+    }
+
+    private static void pauseBeside(Script one, Script other) throws Exception {
+        Thread.sleep(50);
+        one.checkRuns();
+        other.checkRuns();
     }
 
     private Set<String> holders() {

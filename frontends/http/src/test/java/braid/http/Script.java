@@ -46,6 +46,11 @@ record Script(Process process, BufferedReader output, Path errors) implements Au
         return new Script(process, process.inputReader(UTF_8), errors);
     }
 
+    /** Fails with the program's errors if it has ended. */
+    void checkRuns() throws IOException {
+        assertThat(process.isAlive()).as("whether it runs; its errors: %s", Files.readString(errors)).isTrue();
+    }
+
     /** Ends the program, and returns all that it has printed. */
     List<String> stop() {
         process.toHandle().destroy(); // Process.destroy would close its output.

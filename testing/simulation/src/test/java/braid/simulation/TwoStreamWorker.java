@@ -106,7 +106,11 @@ final class TwoStreamWorker {
     }
 
     JsonNode call(String request, String body) {
-        StringBuilder heard = HttpCutTest.ask(story.cluster, node, request, body);
+        return callAt(node, request, body);
+    }
+
+    JsonNode callAt(int asked, String request, String body) {
+        StringBuilder heard = HttpCutTest.ask(story.cluster, asked, request, body);
         story.await(() -> heard.toString().contains("}\n"));
         return SimHttp.parse(heard.substring(heard.indexOf("{")));
     }

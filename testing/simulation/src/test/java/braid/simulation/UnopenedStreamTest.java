@@ -1,15 +1,15 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.ReadProtocol.Subscribe;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** An HTTP worker is behind, and one of its streams does not open although its shard answers. */
 final class UnopenedStreamTest extends Story {
-    @ExpectedToFail
+    @Test
     void noPageOfTheOtherStreamWaitsForIt() {
         start(6, 2, 20, 2);
         TwoStreamWorker worker = new TwoStreamWorker(this);
@@ -27,7 +27,7 @@ final class UnopenedStreamTest extends Story {
             long began = world.nowMicros();
             JsonNode page = worker.call(read, "");
             assertThat(page.required("changes")).hasSize(1);
-            assertThat(world.nowMicros() - began).as(SYMPTOM).isLessThan(500_000);
+            assertThat(world.nowMicros() - began).isLessThan(500_000);
             assertThat(SimHttp.errorIn(worker.commit(page))).isNull();
         }
     }

@@ -25,9 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WorkersErrorsTest extends Story {
     private final TwoStreamWorker worker = new TwoStreamWorker(this);
 
-    @Test
-    void aPageWithRoomHasTheExpiryOfAStreamThatIsALittleSlower() {
-        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1000, 15))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    @ParameterizedTest
+    @CsvSource({"1000, 15", "1000, 60"})
+    void theFirstPageWithRoomHasTheExpiryOfAStreamThatIsSlower(int limit, int delayMillis) {
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(limit, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     /** The stream's own refusal comes after each page is full, or after it has been sent. */
