@@ -10,6 +10,8 @@ idle streams, a worker with a backlog waited 25 s for an empty page.
 **Fix.** [The oldest go first in every page](../oldest-first.md), and all streams are open.
 
 **Cost.** Changes wait while a stream that is over 3 s behind catches up. An idle stream beside a busy one may cost its shards an empty entry every 3 s.
-A stream that fails before the coordinator calls it silent delays a page by 1 s. A page can exceed its `wait` by 1 s.
+A stream that fails before the coordinator calls it silent delays a page by 0.4 s, once in 15 s. A slow worker's page waits for all its streams to open, also beyond its `wait`.
 
-**Test.** `StarvedStreamsTest`. The quiet prefix has no test of its own.
+**Test.** `StarvedStreamsTest` and `UnopenedStreamTest`. The quiet prefix has only the script `groups/10`.
+
+**Left.** A page that is full at once can still come before a slower stream's `CURSOR_EXPIRED`. Nothing is skipped. Waiting would cost each full page the opening of all streams.

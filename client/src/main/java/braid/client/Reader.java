@@ -33,7 +33,9 @@ public final class Reader implements Source {
         this.start = start;
         intake.onAllComplete(intake.inbox::complete);
         // A node opens streams in the order of asking, and thousands take a while. So the oldest go first.
-        start.stream().sorted(Comparator.comparingLong(cursor -> cursor.position().stamp())).forEachOrdered(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
+        start.stream()
+                .sorted(Comparator.comparingLong(cursor -> cursor.position().stamp()))
+                .forEachOrdered(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
         intake.connect();
     }
 

@@ -1,12 +1,12 @@
 package braid.http;
 
-import braid.protocol.ReadProtocol.Edge;
-import braid.protocol.ReadProtocol.Locate;
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.host.Loop;
 import braid.model.Cursor;
 import braid.model.Stamps;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -135,7 +135,11 @@ final class OldestFirst {
         due = true;
         awaitsOpeningsBelow = hasNothing
                 ? Long.MAX_VALUE
-                : places.stream().mapToLong(place -> millis(place.cursor())).max().orElse(0) - TOGETHER_MILLIS;
+                : places.stream()
+                                .mapToLong(place -> millis(place.cursor()))
+                                .max()
+                                .orElse(0)
+                        - TOGETHER_MILLIS;
         await();
     }
 
@@ -197,7 +201,9 @@ final class OldestFirst {
         exchange.after(CLOSE_AFTER_MICROS, () -> {
             closesShardsSoon = false;
             if (oldestHeld != null) {
-                List<Integer> streams = Stream.concat(awaited().stream().map(Cursor::stream), Stream.of(oldestHeld.stream())).toList();
+                List<Integer> streams = Stream.concat(
+                                awaited().stream().map(Cursor::stream), Stream.of(oldestHeld.stream()))
+                        .toList();
                 var unused = exchange.client().call(new Locate(reader.feed().id(), streams, Edge.LATEST));
             }
         });
@@ -208,7 +214,11 @@ final class OldestFirst {
         if (first != null) {
             return movable().filter(at -> isFarBehind(millis(at), first)).toList();
         }
-        return due ? movable().filter(at -> unheard.get(at.stream()) && millis(at) < awaitsOpeningsBelow).toList() : List.of();
+        return due
+                ? movable()
+                        .filter(at -> unheard.get(at.stream()) && millis(at) < awaitsOpeningsBelow)
+                        .toList()
+                : List.of();
     }
 
     /** Returns a stamp that a shard has given out. A checkpoint would not do, since it may lie in the future. */

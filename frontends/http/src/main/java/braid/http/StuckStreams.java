@@ -50,11 +50,7 @@ final class StuckStreams {
     }
 
     /** Hears that streams did not move toward a stamp. With {@link Stamps#NONE}, any answer would have done. */
-    void add(
-            long worker,
-            List<Cursor> streams,
-            long stamp,
-            Function<Cursor, CompletableFuture<Reader>> open) {
+    void add(long worker, List<Cursor> streams, long stamp, Function<Cursor, CompletableFuture<Reader>> open) {
         Probe known = probes.get(worker);
         if (known != null) {
             streams.forEach(at -> known.streams.set(at.stream()));
@@ -62,10 +58,7 @@ final class StuckStreams {
         }
         Cursor sample = streams.get(Math.floorMod(probesBegun++, streams.size()));
         Probe probe = new Probe(
-                new BitSet(),
-                open.apply(sample),
-                loop.schedule(PROBE_MICROS, () -> end(worker)),
-                loop.nowMicros());
+                new BitSet(), open.apply(sample), loop.schedule(PROBE_MICROS, () -> end(worker)), loop.nowMicros());
         streams.forEach(at -> probe.streams.set(at.stream()));
         probes.put(worker, probe);
         if (probes.size() > MOST_PROBES) {

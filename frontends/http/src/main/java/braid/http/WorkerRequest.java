@@ -1,6 +1,5 @@
 package braid.http;
 
-import java.util.BitSet;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -27,6 +26,7 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -164,9 +164,12 @@ final class WorkerRequest {
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
         listen(synced, () -> news.complete(true));
-        // A reader until now does not open with a silent stream. The page waits for that only once the others have nothing.
+        // A reader until now does not open with a silent stream. The page waits for that only once the others have
+        // nothing.
         Set<Integer> leftOut = query.untilNow() ? Set.copyOf(synced.silent()) : Set.of();
-        List<Cursor> answering = checkpoints.stream().filter(at -> !leftOut.contains(at.stream())).toList();
+        List<Cursor> answering = checkpoints.stream()
+                .filter(at -> !leftOut.contains(at.stream()))
+                .toList();
         readFrom(answering.isEmpty() ? checkpoints : answering, query, synced);
     }
 
@@ -342,7 +345,9 @@ final class WorkerRequest {
 
         @Override
         public void end(Answer answer, Collection<ReadPosition> places, boolean finished) throws IOException {
-            if (finished && answer.changes() == 0 && places.size() < synced.grants().size()) {
+            if (finished
+                    && answer.changes() == 0
+                    && places.size() < synced.grants().size()) {
                 readFrom(synced.grants().stream().map(Grant::start).toList(), query, synced);
             } else if (finished && places.size() == synced.grants().size() && !synced.moreToCome()) {
                 exchange.when(Futures.within(site.loop, CONFIRM_MICROS, groupHasAllStreams(), false), hasAll -> {

@@ -109,7 +109,8 @@ final class ManualTest extends FrontendFixture {
             }
         });
         node.start();
-        String source = examples("python", "127.0.0.1:" + node.getAddress().getPort(), table).get(example);
+        String source = examples("python", "127.0.0.1:" + node.getAddress().getPort(), table)
+                .get(example);
         try (Script script = Script.start("python", source, folder)) {
             assertThat(script.nextLine()).isEqualTo("k v");
         } finally {

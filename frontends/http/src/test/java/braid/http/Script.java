@@ -48,7 +48,9 @@ record Script(Process process, BufferedReader output, Path errors) implements Au
 
     /** Fails with the program's errors if it has ended. */
     void checkRuns() throws IOException {
-        assertThat(process.isAlive()).as("whether it runs; its errors: %s", Files.readString(errors)).isTrue();
+        assertThat(process.isAlive())
+                .as("whether it runs; its errors: %s", Files.readString(errors))
+                .isTrue();
     }
 
     /** Ends the program, and returns all that it has printed. */

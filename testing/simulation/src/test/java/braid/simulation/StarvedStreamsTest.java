@@ -119,13 +119,15 @@ final class StarvedStreamsTest extends Story {
     }
 
     private static List<Integer> streamsOf(JsonNode page) {
-        return page.required("commit").findValues("stream").stream().map(JsonNode::asInt).toList();
+        return page.required("commit").findValues("stream").stream()
+                .map(JsonNode::asInt)
+                .toList();
     }
 
     private void delayOpeningsOfShardOne(int millis) {
         List<String> far = cluster.replicasOf(1).stream().map(SimNode::name).toList();
-        network.intercept((from, to, envelope, wire) ->
-                wire.accept(envelope, envelope.message() instanceof Subscribe && far.contains(to) ? millis * 1000L : 0));
+        network.intercept((from, to, envelope, wire) -> wire.accept(
+                envelope, envelope.message() instanceof Subscribe && far.contains(to) ? millis * 1000L : 0));
     }
 
     private JsonNode process(String read) {

@@ -28,7 +28,8 @@ final class WorkersErrorsTest extends Story {
     @ParameterizedTest
     @CsvSource({"1000, 15", "1000, 60"})
     void theFirstPageWithRoomHasTheExpiryOfAStreamThatIsSlower(int limit, int delayMillis) {
-        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(limit, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(limit, delayMillis)))
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     /** The stream's own refusal comes after each page is full, or after it has been sent. */
