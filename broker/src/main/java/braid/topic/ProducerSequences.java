@@ -184,6 +184,9 @@ final class ProducerSequences {
         long print = printOf(batch);
         boolean keepsFencedEpoch = mark.fences > 0 && batch.epoch() <= mark.epoch;
         if (keepsFencedEpoch) {
+            if (followsABlindRefusal(batch, mark) && !gaps.isLasting(key, batch, now)) {
+                throw outOfTurn(batch);
+            }
             requireInPlaceOfRefused(key, batch, print, mark, now);
         }
         boolean sameEpoch = batch.epoch() == mark.epoch && !keepsFencedEpoch;
@@ -371,6 +374,15 @@ final class ProducerSequences {
 
     private static int endOf(ProducerBatch batch) {
         return plus(batch.sequence(), batch.count());
+    }
+
+    /** Java's client sends such a batch again in its next epoch, where its refusal counts among those that are due. */
+    private static boolean followsABlindRefusal(ProducerBatch batch, Mark mark) {
+        return mark.fences > 1
+                && batch.connection().client() == Client.JAVA
+                && (batch.epoch() < mark.epoch
+                        || (mark.recent.length > 0
+                                && Arrays.stream(mark.recent).allMatch(refused -> isBefore((int) (refused >>> 32), batch.sequence()))));
     }
 
     /** Refuses a batch of a fenced epoch, unless it has other records under a number whose refusal the producer has had. */

@@ -420,7 +420,7 @@ class KafkaProducersTest {
     }
 
     /** The manual allows the next batch, five under way, five for their timestamps, and five for each node. */
-    @ExpectedToFail
+    @Test
     void aBusyJavaProducerFailsNoMoreBatchesThanTheManualSays() {
         List<SimKafkaProducer> producers = new ArrayList<>();
         for (int seed = 1; seed <= 6; seed++) {
@@ -433,7 +433,6 @@ class KafkaProducersTest {
 
         assertThat(producers)
                 .map(SimKafkaProducer::mostFailedBatchesInAPartition)
-                .as(ExpectedToFail.SYMPTOM)
                 .allMatch(batches -> batches <= 1 + 5 + 5 + 5 * cluster.nodes.size());
     }
 
