@@ -52,6 +52,7 @@ public final class IsolationCheck {
     private boolean asking;
     private int looksUntilAwake;
     private volatile boolean stalled;
+    private volatile boolean isCutOff;
     private volatile long lookedAt = NEVER;
     private volatile Optional<BraidException> trouble = Optional.empty();
 
@@ -66,6 +67,11 @@ public final class IsolationCheck {
     /** Returns why this node cannot serve, if it cannot. Safe on any thread. */
     public Optional<BraidException> trouble() {
         return sinceLastLook() > PAUSE_MICROS ? Optional.of(paused()) : trouble;
+    }
+
+    /** Returns whether its trouble is more than a pause that is over. Safe on any thread. */
+    public boolean isCutOff() {
+        return isCutOff;
     }
 
     /** Returns whether this node has stood still since its last look but one. Safe on any thread. */
@@ -94,7 +100,8 @@ public final class IsolationCheck {
         if (!shards.isEmpty()) {
             askWitness(pick(shards));
         }
-        if ((looksUntilAwake > 0 || (cutOff && looksInTrouble > LOOKS_TO_BE_SURE)) != trouble.isPresent()) {
+        isCutOff = looksUntilAwake == 0 && cutOff && looksInTrouble > LOOKS_TO_BE_SURE;
+        if ((looksUntilAwake > 0 || isCutOff) != trouble.isPresent()) {
             trouble = trouble.isPresent()
                     ? Optional.empty()
                     : Optional.of(looksUntilAwake > 0 ? paused() : refusal(shards));

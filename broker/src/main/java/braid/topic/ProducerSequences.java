@@ -382,7 +382,8 @@ final class ProducerSequences {
                 && batch.connection().client() == Client.JAVA
                 && (batch.epoch() < mark.epoch
                         || (mark.recent.length > 0
-                                && Arrays.stream(mark.recent).allMatch(refused -> isBefore((int) (refused >>> 32), batch.sequence()))));
+                                && Arrays.stream(mark.recent)
+                                        .allMatch(refused -> isBefore((int) (refused >>> 32), batch.sequence()))));
     }
 
     /** Refuses a batch of a fenced epoch, unless it has other records under a number whose refusal the producer has had. */

@@ -124,6 +124,6 @@ final class Broker {
 
     /** A node that is cut off must not look idle. A closed connection makes a client ask another node. */
     private void sendAwayIfInTrouble(KafkaConnection connection) {
-        context.trouble().ifPresent(why -> connection.drop(why.getMessage()));
+        context.trouble().ifPresent(connection::onTrouble);
     }
 }

@@ -214,6 +214,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         account = (topic.length() > Caller.MAX_NAME_CHARS ? "" : topic) + " " + MemoryBudget.tokenOf(channel);
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
+        errand.setOutlastsPauses(leftovers.mustBeSaved());
     }
 
     /** Lets the present request amend its reply when that is about to leave, which may be long after it was made. */
@@ -236,6 +237,20 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         hangUp(why, () -> {
             var unused = channel.close();
         });
+    }
+
+    /** Sends the client away. But after a mere pause, what a producer with acks=0 has sent is saved unless it has moved on. */
+    void onTrouble(BraidException why) {
+        if (!errand.outlastsTrouble()) {
+            drop(why.getMessage());
+            return;
+        }
+        errand.holdFor(() -> handover.mayGoOnAfterPause().thenAccept(mayGoOn -> {
+            if (!mayGoOn || !leftovers.mustBeSaved()) {
+                errand.withdraw(why);
+                drop(why.getMessage());
+            }
+        }));
     }
 
     /** Tells the operator what a producer with acks=0 cannot be told. */

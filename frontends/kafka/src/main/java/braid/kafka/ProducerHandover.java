@@ -116,6 +116,16 @@ final class ProducerHandover implements FrontendContext.PlainSender {
         return hold == null || hold.isDone() ? null : hold;
     }
 
+    /** Completes once the node is awake, with whether it can serve and the client writes through no other. */
+    CompletableFuture<Boolean> mayGoOnAfterPause() {
+        if (context.isCutOff() || client == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return context.trouble().isPresent()
+                ? Broker.pause(loop, LOOK_MICROS).thenCompose(later -> mayGoOnAfterPause())
+                : context.mustPlainWriteWait(client, 0, Long.MAX_VALUE).thenApply(isElsewhere -> !isElsewhere);
+    }
+
     @Override
     public boolean writesPlainly() {
         return isPlain || (hasWritten() && !isIdempotent);

@@ -115,6 +115,11 @@ public final class FrontendContext {
         return shared.node.reach().trouble();
     }
 
+    /** Returns whether that trouble is more than a pause that is over. */
+    public boolean isCutOff() {
+        return shared.node.reach().isCutOff();
+    }
+
     /** Returns how many forced recoveries the node has heard of. */
     public int recoveries() {
         return recoveries;

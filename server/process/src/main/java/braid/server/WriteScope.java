@@ -6,6 +6,7 @@ import braid.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ public final class WriteScope {
     private @Nullable BraidException withdrawn;
     private long unanswered;
     private long lapseAt;
+    private boolean outlastsPauses;
+    private CompletableFuture<?> hold = CompletableFuture.completedFuture(null);
 
     public WriteScope(FrontendContext context) {
         this.context = context;
@@ -31,14 +34,32 @@ public final class WriteScope {
         return withdrawn;
     }
 
-    /** Returns why nothing more may be sent, or null. A node that sends its clients away ends every errand. */
+    /** Says whether its client waits for nothing, and so neither gives up during a pause of the node nor sends anything again. */
+    public void setOutlastsPauses(boolean outlasts) {
+        outlastsPauses = outlasts;
+    }
+
+    /** Returns whether the node's trouble, if it has any, leaves this errand alone. */
+    public boolean outlastsTrouble() {
+        return outlastsPauses && !context.isCutOff();
+    }
+
+    /** Sends nothing until a check is over, which is begun unless one is under way. */
+    public void holdFor(Supplier<CompletableFuture<?>> check) {
+        hold = hold.isDone() ? check.get() : hold;
+    }
+
+    /** Returns why nothing more may be sent, or null. A node that sends its clients away ends their errands. */
     public @Nullable BraidException whyWithdrawn() {
-        return context.trouble().map(this::withdraw).orElse(withdrawn);
+        return context.trouble()
+                .filter(why -> !outlastsTrouble())
+                .map(this::withdraw)
+                .orElse(withdrawn);
     }
 
     /** Returns why nothing may be sent just now, or null. After a stall, the sockets must first show who has left. */
     public @Nullable BraidException obstacle() {
-        boolean waking = context.isWaking();
+        boolean waking = context.isWaking() || context.trouble().isPresent() || !hold.isDone();
         BraidException why = whyWithdrawn();
         return why == null && waking ? new BraidException(ErrorCode.BUSY, "This node has just stalled.") : why;
     }

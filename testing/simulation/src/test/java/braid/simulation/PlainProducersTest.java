@@ -50,6 +50,24 @@ final class PlainProducersTest extends Story {
         assertThat(valuesOf("events")).hasSize(2);
     }
 
+    @Test
+    void withoutAcksWhatCameWhileItsNodeStoodStillIsSaved() {
+        writeWithoutAcksIntoAPause(() -> {});
+
+        assertThat(valuesOf("events")).containsExactly("before", "in the pause");
+    }
+
+    @Test
+    void unlessItsProducerHasWrittenOnElsewhere() {
+        writeWithoutAcksIntoAPause(() -> {
+            var unused = new HandProducer(
+                            cluster, producer.client.host, "", leaderOf(1).id())
+                    .send(0, to("events", 1, plain(record(1, "key", "elsewhere"))));
+        });
+
+        assertThat(valuesOf("events")).containsExactly("before", "elsewhere");
+    }
+
     /** Were the older batch refused, the newer one would pass its retry. */
     @Test
     void aKeyEndsOnItsNewestValueAfterAnOutage() {
@@ -106,6 +124,19 @@ final class PlainProducersTest extends Story {
         world.await(producer.send(new TopicProduceData().setName("wide").setPartitionData(batches)));
 
         assertThat(valuesOf("wide").size()).isEqualTo(12);
+    }
+
+    private void writeWithoutAcksIntoAPause(Runnable meanwhile) {
+        SimNode frontend = leaderOf(0);
+        var unused = producer.send(0, to("events", 1, plain(record(1, "key", "before"))));
+        pass(1);
+        frontend.host.pause();
+        var unusedToo = producer.send(0, to("events", 1, plain(record(1, "key", "in the pause"))));
+        pass(2);
+        meanwhile.run();
+        pass(2);
+        frontend.host.resume();
+        pass(5);
     }
 
     /** Completes with whether the value was acknowledged. */
