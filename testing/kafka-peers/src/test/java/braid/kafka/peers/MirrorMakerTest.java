@@ -3,6 +3,13 @@ package braid.kafka.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -163,10 +170,66 @@ class MirrorMakerTest extends Peers {
         assertThat(read(kafka, "braid.documents", 1).get(0)).hasSizeGreaterThan(1 << 20);
     }
 
+    @Test
+    void withTheManualsLoginItSavesItsTokenNowhere() throws Exception {
+        String kafka = startKafka();
+        try (var producer = producerOf(kafka)) {
+            producer.send(new ProducerRecord<>("orders", "key", "copied")).get();
+        }
+        try (LocalCluster secured = LocalCluster.up(
+                        folder.resolve("secured"), ClusterPlan.of(1).withSecurity(true));
+                BraidClient admin = BraidClient.builder()
+                        .servers(secured.servers())
+                        .credentials(secured.credentials())
+                        .timeout(PATIENCE)
+                        .build()) {
+            String token = Files.readString(secured.authority().firstToken()).strip();
+            Files.writeString(folder.resolve("mirror.secrets"), "token=" + token);
+            startMirror(
+                    kafka,
+                    "kafka->braid",
+                    settingsInManual(2),
+                    "braid.bootstrap.servers = " + secured.kafkaAddress(0),
+                    "braid.security.protocol = SASL_SSL",
+                    "braid.sasl.mechanism = PLAIN",
+                    "braid.ssl.truststore.type = PEM",
+                    "braid.ssl.truststore.location = " + secured.authority().ca());
+            await("the copy", () -> isAllUp() && valuesIn(admin, "kafka.orders").contains("copied"));
+
+            assertThat(valuesIn(admin, "mm2-configs.kafka.internal"))
+                    .contains("PlainLoginModule")
+                    .doesNotContain(token);
+            assertThat(valuesIn(admin, "mm2-status.kafka.internal")).doesNotContain(token);
+            assertThat(read(kafka, "mm2-configs.braid.internal", 3).toString())
+                    .contains("PlainLoginModule")
+                    .doesNotContain(token);
+        }
+    }
+
+    private static String valuesIn(BraidClient client, String table) {
+        StringBuilder values = new StringBuilder();
+        if (client.describe(table).handle((feed, missing) -> feed != null).join()) {
+            try (Reader reader =
+                    client.reader(ReadOptions.feed(table).from(Start.earliest()).untilNow())) {
+                while (!reader.isFinished()) {
+                    Batch batch = reader.poll(Duration.ofSeconds(1));
+                    if (batch != null) {
+                        batch.forEach(change -> values.append(change.valueText()));
+                    }
+                }
+            }
+        }
+        return values.toString();
+    }
+
+    /** Returns one of the blocks in the manual's section, counted from 1. */
+    private static String settingsInManual(int block) throws IOException {
+        return Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[2 * block - 1];
+    }
+
     /** Only the manual's lines differ from the defaults, and the replication factors, since the broker is alone. */
     private Program startMirror(String kafka, String flow, String... lines) throws IOException {
-        String manual =
-                Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[1];
+        String manual = settingsInManual(1);
         Path settings = Files.writeString(
                 folder.resolve("mm2.properties"),
                 """
