@@ -1,5 +1,6 @@
 package braid.shard;
 
+import java.util.List;
 import braid.catalog.HistoryName;
 import braid.host.Disk;
 import braid.host.Host;
@@ -156,7 +157,7 @@ public final class Anchor {
     /** A crash at any point leaves a record that fits its file. Returns false if there was no room. */
     private static boolean replace(Disk disk, long number, boolean isFirst) throws IOException {
         String next = PREFIX + number;
-        for (String spare : disk.list(next + ".")) {
+        for (String spare : ownFiles(disk, next + ".")) {
             disk.delete(spare);
             disk.syncFolder();
         }
@@ -179,12 +180,18 @@ public final class Anchor {
         if (!RECORD.write(disk, isFirst, record)) {
             return false;
         }
-        for (String name : disk.list(PREFIX)) {
+        for (String name : ownFiles(disk, PREFIX)) {
             if (!name.equals(next) && !name.equals(spare)) {
                 disk.delete(name);
             }
         }
         return true;
+    }
+
+    private static List<String> ownFiles(Disk disk, String prefix) throws IOException {
+        return disk.list(prefix).stream()
+                .filter(name -> name.matches(FILE + "\\.\\d+") || SPARE_RECORD.matcher(name).matches())
+                .toList();
     }
 
     private static long @Nullable [] readRecord(Disk disk) throws IOException {

@@ -1,5 +1,7 @@
 package braid.control;
 
+import braid.recovery.Forks;
+import java.util.Collections;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryName;
 import braid.catalog.Schema.Card;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Settles which cluster this node is of, with the founders that its file lists.
  *
- * <p>A founder with an empty disk joins the cluster of any node that calls it. A node that has a catalog stops if most
+ * <p>A founder with an empty disk joins the cluster of any node that calls it, and so does another node if the two list a founder in common.
+ * A node that has a catalog stops if most
  * founders are of another cluster or history. But a restore that is on record outranks the count: one founder of its history
  * stops the nodes of those that it has ended, and no number of these stops that founder's side. A restored node
  * may have that record only in its log, or have yet to hear of it. So the count never stops it, but only keeps it from serving.
@@ -148,6 +151,14 @@ final class Founders {
         IntStream.range(0, count())
                 .filter(founder -> link.isDialledAt(addresses.get(founder)))
                 .forEach(founder -> parted.put(founder, other));
+        // No other founder may be there to say so.
+        if (isFounder()
+                && link.isDialled()
+                && other.endedHistories().contains(catalog.historyName())
+                && !catalog.hasBeenCurrent()
+                && holdsNothing(context.self())) {
+            stop(endedFolder("node " + other.node(), other));
+        }
         if (!askingAgain) {
             askingAgain = true;
             // Other calls keep failing too, and each failure keeps a founder from being dialled for a moment.
@@ -178,8 +189,13 @@ final class Founders {
             throw new BraidException(ErrorCode.UNAVAILABLE, doubt);
         }
         boolean fromACluster = other.node() != LinkProtocol.CLIENT && other.cluster() != 0 && !link.isDialled();
-        if (fromACluster && catalog.cluster() == 0 && isFounder()) {
-            askForCopy(link);
+        if (fromACluster && catalog.cluster() == 0) {
+            if (isFounder()) {
+                askForCopy(link);
+            } else if (!Collections.disjoint(other.founders(), links.hello().founders())) {
+                // The founders have the first word, but they may all be gone.
+                context.loop().schedule(LISTENING_MICROS, () -> askForCopy(link));
+            }
         } else if (fromACluster && !listened && catalog.charter().formed() && catalog.member(other.node()) == null) {
             // This folder may be from before that node joined.
             context.loop()
@@ -236,12 +252,25 @@ final class Founders {
         boolean hasFounder = !friendly.isEmpty()
                 || addresses.contains(Card.of(context.config()).address());
         if (other != null && other.endedHistories().contains(catalog.historyName())) {
-            stop(endedFolder(founder, other));
+            stop(endedFolder("the founder " + addresses.get(founder), other));
         } else if (otherHistory != null && catalog.hasNamedRestore() && !isMost(namesakes())) {
             waitIfOutvoted();
-        } else if (isMost(foreign.size() - (hasFounder ? ended.size() : 0))) {
+        } else if (isMost(foreign.size() - (hasFounder ? ended.size() : idleAndEnded()))) {
             stop(ended.isEmpty() ? foreignFolder() : endedFounders(ended));
         }
+    }
+
+    /** Counts the founders of an ended history that hold no replica, and have reached no leader of their own catalog. */
+    private int idleAndEnded() {
+        return (int) parted.entrySet().stream()
+                .filter(each -> foreign.contains(each.getKey()) && isOfEndedHistory(each.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(other -> !Forks.hasBeenCurrent(other) && holdsNothing(other.node()))
+                .count();
+    }
+
+    private boolean holdsNothing(int node) {
+        return catalog.holdings().stream().noneMatch(holding -> holding.nodes().contains(node));
     }
 
     /** Counts the founders that have refused this folder though they have its name. No record can change that. */
@@ -277,11 +306,11 @@ final class Founders {
         context.loop().fail(new BraidException(ErrorCode.WRONG_CLUSTER, why));
     }
 
-    private String endedFolder(int founder, Hello successor) {
-        return ("This data folder is of history '%s', which a restore has ended: the founder %s is of '%s'. The folder is kept."
+    private String endedFolder(String witness, Hello successor) {
+        return ("This data folder is of history '%s', which a restore has ended: %s is of '%s'. The folder is kept."
                                 + " To join that history, start on an empty one. To go back to this one, stop all nodes, and"
                                 + " give its folders a new name with 'braid node restore'.")
-                        .formatted(catalog.historyName(), addresses.get(founder), successor.history())
+                        .formatted(catalog.historyName(), witness, successor.history())
                 + (successor.formerHistory().equals(catalog.historyName())
                         ? LATE_BACKUP.formatted(successor.history())
                         : "")

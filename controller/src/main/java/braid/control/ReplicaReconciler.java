@@ -55,10 +55,12 @@ final class ReplicaReconciler {
 
     /** A node that is only a target starts one too: it may be a voter already, and have lost its disk since. */
     void startReplicas() {
-        if (!joiner.isKnownHere()) {
-            return;
-        }
+        boolean isKnown = joiner.isKnownHere();
         for (Holding holding : catalog.holdings()) {
+            // Recording a new address takes a leader of the catalog, and electing that may take this node's vote.
+            if (!isKnown && (holding.shard() != Catalog.SHARD || catalog.member(context.self()) == null)) {
+                continue;
+            }
             boolean neverLed =
                     holding.shard() != Catalog.SHARD && !catalog.charter().formed();
             // An old copy can say that a shard is new when it has a history, and must not start a second.

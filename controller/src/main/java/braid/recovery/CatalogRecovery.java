@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogRecovery {
     /** Puts the restated facts above any that a copy out of reach may have, however wrong a clock was. */
-    private static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
+    static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
 
     private final NodeContext context;
     private final Shards shards;

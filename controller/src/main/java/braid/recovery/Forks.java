@@ -47,6 +47,11 @@ public final class Forks {
         return 2 * (holding == null ? 0 : holding.replicas().size()) + (catalog.hasBeenCurrent() ? 1 : 0);
     }
 
+    /** Reads a part of {@link #standingOf} from a greeting. */
+    public static boolean hasBeenCurrent(Hello other) {
+        return other.standing() % 2 != 0;
+    }
+
     public void start() {
         Links links = context.peers().links();
         links.checkGreetings((link, other) -> check(other));

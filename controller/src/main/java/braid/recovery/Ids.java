@@ -97,6 +97,8 @@ public final class Ids {
         long epoch = catalog.charter().epoch();
         if (lastIn(catalog).epoch == epoch) {
             return completedFuture(null);
+        } else if (!catalog.charter().formed()) { // It may not know its shards yet, and would ask none.
+            return CompletableFuture.failedFuture(justRecovered());
         }
         return Futures.all(IntStream.range(0, catalog.shards())
                         .mapToObj(shard -> context.leaders().call(new ReadLastTable(shard, epoch)))

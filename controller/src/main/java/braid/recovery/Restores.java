@@ -193,14 +193,20 @@ public final class Restores {
      * since a second would void the offsets given out after it.
      */
     private List<Long> keptBy(List<LastStart> starts, boolean announced) {
+        // Disks that go back must start anew. So where others have, a shard that has run since its log began is sound.
+        boolean anyRestarted = starts.stream().anyMatch(Restores::hasRestarted);
         List<Long> kept = new ArrayList<>();
         for (int shard = 0; shard < starts.size(); shard++) {
             LastStart start = starts.get(shard);
             LogMarks.Restore restore = unrecordedIn(shard, start);
-            boolean mayHaveGoneBack = announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
+            boolean mayHaveGoneBack = announced && (hasRestarted(start) || !anyRestarted) && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
             kept.add(restore != null ? restore.after() : mayHaveGoneBack ? start.shared() : Recovery.SPARED);
         }
         return kept;
+    }
+
+    private static boolean hasRestarted(LastStart start) {
+        return start.coldStartAfter() != Stamps.NONE || start.restore() != null;
     }
 
     private LogMarks.@Nullable Restore unrecordedIn(int shard, LastStart start) {

@@ -137,6 +137,21 @@ record Succession(List<Step> steps) {
         return false;
     }
 
+    /**
+     * Returns the last of the catalog's stamps up to this one that tells a time. Those after a recovery's leap only count, until
+     * the clocks have caught up.
+     */
+    long lastDatedThrough(long stamp) {
+        long dated = stamp;
+        for (int i = steps.size() - 1; i >= 0; i--) {
+            Basis basis = steps.get(i).basis;
+            if (basis != null && dated <= basis.version + CatalogRecovery.STAMP_LEAP + Stamps.ofMillis(1000)) {
+                dated = Math.min(dated, basis.version);
+            }
+        }
+        return dated;
+    }
+
     /** Returns the version from which the catalog was recovered out of an epoch, or {@link Stamps#NONE}. */
     long versionKeptOf(long epoch) {
         return steps.stream()

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import braid.wire.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog.Recovery;
@@ -28,5 +29,29 @@ class AnnouncementTest {
         cluster.await(cluster.admin.recordRestore());
 
         assertThat(cluster.copy(0).recoveries()).map(Recovery::stamp).containsExactly(previewed);
+    }
+
+    @Test
+    void shardsThatHaveRunSinceTheFoundingAreSpared() {
+        cluster.await(cluster.admin.recordRestore());
+
+        Recovery restore = cluster.copy(0).recoveries().get(0);
+        for (int shard = 0; shard < cluster.copy(0).shards(); shard++) {
+            assertThat(restore.concerns(shard)).isEqualTo(cluster.copy(0).replicasOf(shard).contains(3));
+        }
+    }
+
+    @Test
+    void anOperatorsFileIsNotTakenForAnOldAnchor() {
+        List<String> names = List.of("anchor.bak", "anchor.3.txt", "anchor.4.txt");
+        names.forEach(name -> cluster.writeFile(0, name, Bytes.utf8("mine")));
+
+        for (int start = 0; start < 3; start++) {
+            cluster.kill(0);
+            cluster.start(0);
+            cluster.runFor(1_000);
+        }
+
+        assertThat(cluster.host(0).disk().list("anchor.")).containsAll(names).hasSize(names.size() + 2);
     }
 }

@@ -35,6 +35,26 @@ class LatecomersTest {
     }
 
     @Test
+    void aFounderWithoutReplicasThatMissedTheAnnouncementStopsOnlyItself() {
+        cluster.start(3);
+        cluster.awaitStatus(status -> status.nodes().size() == 4 && status.healthy());
+        cluster.await(cluster.admin.drain(0));
+        cluster.world.runUntil(() -> cluster.node(0).shards().all().isEmpty());
+        cluster.runFor(2_000);
+        cluster.kill(3);
+        copyFolders();
+        cluster.host(3).disk().copyIn(cluster.host(3).disk().copy());
+        startWithOneFounder(1, 2, 3);
+        cluster.await(cluster.admin.recordRestore());
+        List<String> written = cluster.write("orders", "new", 10);
+
+        startWithOneFounder(0);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db0");
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(written);
+    }
+
+    @Test
     void anAnnouncementIsRefusedWhileADiskHangs() {
         copyFolders();
         start(0, 1, 2);
@@ -101,7 +121,7 @@ class LatecomersTest {
     private void startWithOneFounder(int... nodes) {
         List<String> addresses = cluster.founders();
         for (int node : nodes) {
-            cluster.start(cluster.config(node, addresses.get(node), addresses.subList(0, 1)));
+            cluster.start(cluster.config(node, "db" + node + ":7400", addresses.subList(0, 1)));
         }
         cluster.runFor(10_000);
     }

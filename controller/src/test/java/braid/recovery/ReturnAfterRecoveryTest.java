@@ -1,5 +1,8 @@
 package braid.recovery;
 
+import braid.catalog.Catalog;
+import java.time.Instant;
+import braid.wire.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Schema;
@@ -55,6 +58,53 @@ class ReturnAfterRecoveryTest {
         cluster.awaitStatus(ClusterStatus::healthy);
         assertThat(cluster.refusals).isEmpty();
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(early);
+    }
+
+    @Test
+    void aCatalogThatWasRecoveredFromBeforeItHadShardsAcceptsTheirRecovery() {
+        cluster = TestCluster.unstarted(6);
+        IntStream.range(0, 6).forEach(cluster::start);
+        var unused = cluster.admin.initCluster();
+        cluster.world.runUntil(() -> cluster.host(3).disk().list("catalog").contains("catalog"));
+        Bytes firstCopy = cluster.readFile(3, "catalog");
+        cluster.awaitReady();
+        cluster.runFor(1_000);
+        cluster.kill(0, 1, 2, 3, 4, 5);
+        cluster.host(3).restart();
+        cluster.writeFile(3, "catalog", firstCopy);
+        start(3);
+        assertThat(cluster.copy(3).shards()).isZero();
+        try (var operator = cluster.connect(3)) {
+            cluster.await(ForcedRecovery.ofAll(operator.admin()));
+            cluster.refusal(operator.admin().createTable("orders", 48));
+        }
+        cluster.kill(3);
+        start(0, 1, 2, 4);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        start(5);
+        start(3);
+
+        assertThat(cluster.refusals).isEmpty();
+        cluster.awaitStatus(ClusterStatus::healthy);
+    }
+
+    @Test
+    void thePreviewOfASecondRecoveryShowsNoTimeInTheFuture() {
+        cluster = TestCluster.of(3);
+        for (int recovery = 0; recovery < 3; recovery++) {
+            cluster.runFor(2_000);
+            cluster.kill(0, 1);
+            cluster.runFor(4_000);
+
+            Instant now = Instant.ofEpochMilli(cluster.host(2).loop().wallMicros() / 1000);
+            assertThat(cluster.await(ForcedRecovery.ofAll(cluster.connect(2).admin())))
+                    .filteredOn(step -> step.shard() == Catalog.SHARD)
+                    .singleElement()
+                    .satisfies(step -> assertThat(step.time()).isBetween(now.minusSeconds(600), now));
+            start(0, 1);
+            cluster.awaitStatus(ClusterStatus::healthy);
+        }
     }
 
     private void start(int... nodes) {

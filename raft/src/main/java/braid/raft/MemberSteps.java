@@ -15,7 +15,7 @@ final class MemberSteps {
      *
      * @param wanted the voters to move toward, or none
      * @param usable whether a node is trusted and reachable
-     * @param caughtUp whether it is also close to the end of the log
+     * @param caughtUp whether it is also close to the end of the log. An absent voter need not be, or a flood would keep it out.
      */
     static Members next(Members now, List<Integer> wanted, int leader, IntPredicate usable, IntPredicate caughtUp) {
         if (!now.former().isEmpty()) {
@@ -23,7 +23,7 @@ final class MemberSteps {
         }
         Members next = wanted.isEmpty() ? now : toward(now, wanted, leader, usable, caughtUp);
         for (int node : now.absent()) {
-            if (next.equals(now) && caughtUp.test(node)) {
+            if (next.equals(now) && usable.test(node)) {
                 next = step(now, now.voters(), now.learners(), without(now.absent(), node));
             }
         }

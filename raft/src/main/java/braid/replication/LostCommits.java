@@ -39,6 +39,7 @@ public final class LostCommits {
             return null;
         }
         LostCommits found = new LostCommits(node);
+        SpareCheckpoints.read(disk, bytes -> add(bytes, found.cutOff));
         Inspection.End end = Inspection.run(disk, bytes -> add(bytes, found.kept), bytes -> add(bytes, found.cutOff));
         boolean mayBeCut = switch (end) {
             case WHOLE -> false;

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -59,6 +60,7 @@ public final class Replicas {
     private final Applier applier;
     private final LogMemory memory;
     private final JournalRoom room;
+    private final SpareCheckpoints spareCheckpoints;
     private final Runnable flush = this::flush;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
@@ -71,8 +73,9 @@ public final class Replicas {
     private Loop.@Nullable Timer hedge;
 
     private Replicas(
-            Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
+            Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) throws IOException {
         this.loop = host.loop();
+        spareCheckpoints = new SpareCheckpoints(host);
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
         memory = new LogMemory(host.heapBytes());
         this.factory = factory;
@@ -390,6 +393,14 @@ public final class Replicas {
                         replica.isOnlyCopy() && !replica.raft().hardState().blank());
     }
 
+    private List<Stored.Saved> onlyCheckpoints() {
+        return all.stream()
+                .filter(HostedReplica::isOnlyCopy)
+                .flatMap(replica -> Stream.ofNullable(replica.raft().log().checkpoint())
+                        .map(checkpoint -> new Stored.Saved(replica.shard(), checkpoint, false)))
+                .toList();
+    }
+
     private void saveProcesses(List<KnownProcess> some) {
         commits.write(new Stored.Met(some), new Footprint());
     }
@@ -576,6 +587,7 @@ public final class Replicas {
             List<Runnable> copies = new ArrayList<>();
             all.forEach(replica -> copies.add(() -> replica.copyForward(segment)));
             copies.add(absences::copyForward);
+            copies.add(() -> spareCheckpoints.replace(isDiskFull() ? List.of() : onlyCheckpoints()));
             processes.nodes().forEach(node -> copies.add(() -> saveProcesses(processes.of(node))));
             return copies;
         }

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.time.Duration;
 import static braid.replication.Cluster.A;
 import static braid.replication.Cluster.B;
 import static braid.replication.Cluster.C;
@@ -94,6 +95,17 @@ class AbsentVoterTest {
         cluster.run(2_000);
 
         assertThat(cluster.status(A).members().absent()).containsExactly(C);
+    }
+
+    @Test
+    void itIsTakenBackThoughAFloodKeepsItFromTheEndOfTheLog() {
+        makeAbsent(C);
+        cluster.host(C).disk().setSyncTime(Duration.ofMillis(30));
+        cluster.keepWriting(20_000, 200);
+
+        cluster.start(C);
+
+        assertThat(cluster.millisUntil(() -> cluster.history(0).members().equals(Members.of(ALL)))).isLessThan(2_000);
     }
 
     @Test

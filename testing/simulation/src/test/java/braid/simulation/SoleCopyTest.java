@@ -117,13 +117,10 @@ class SoleCopyTest extends Story {
     @ParameterizedTest
     @MethodSource("twentieths")
     void aPurgedJournalLosesNoShardThatTheRefusalHasNotNamed(int twentieth) throws IOException {
-        saveTheValuesAndStop();
-        node(0).restart();
-        pass(70);
-        crash();
-        String file = newestFile();
-        int filled = contentOf(file).replace('\0', ' ').stripTrailing().length();
-        disk.flipBit(file, filled * twentieth / 20);
+        purgeAndStop();
+        damageTheNewestFileAt(twentieth);
+        disk.delete("checkpoints");
+        disk.syncFolder();
         String refusal =
                 catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
         disk.create("accept-loss").close();
@@ -149,6 +146,23 @@ class SoleCopyTest extends Story {
                         .mapToObj(VALUES::get)
                         .toList());
         assertThat(disk.list("accept-")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("twentieths")
+    void damageToACheckpointLosesNoChange(int twentieth) throws IOException {
+        purgeAndStop();
+        damageTheNewestFileAt(twentieth);
+
+        assertAConsentKeepsAll();
+    }
+
+    @Test
+    void norDoesTheLossOfAWholePurgedJournal() throws IOException {
+        purgeAndStop();
+        disk.list("journal").forEach(disk::delete);
+
+        assertAConsentKeepsAll();
     }
 
     static IntStream twentieths() {
@@ -223,6 +237,31 @@ class SoleCopyTest extends Story {
                 .extracting(change -> change.value().text())
                 .containsExactly(VALUES.get(0), "later");
         assertThat(disk.list("accept-loss")).isEmpty();
+    }
+
+    private void purgeAndStop() {
+        saveTheValuesAndStop();
+        node(0).restart();
+        pass(70);
+        crash();
+    }
+
+    private void damageTheNewestFileAt(int twentieth) throws IOException {
+        String file = newestFile();
+        int filled = contentOf(file).replace('\0', ' ').stripTrailing().length();
+        disk.flipBit(file, filled * twentieth / 20);
+    }
+
+    private void assertAConsentKeepsAll() throws IOException {
+        disk.create("accept-loss").close();
+        disk.syncFolder();
+        node(0).restart();
+        world.await(cluster.operator.admin().recordRestore());
+        awaitHealth();
+
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .extracting(change -> change.value().text())
+                .containsExactlyElementsOf(VALUES);
     }
 
     private void saveSeveralFilesAndStop() throws IOException {

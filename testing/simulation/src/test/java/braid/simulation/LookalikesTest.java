@@ -1,0 +1,66 @@
+package braid.simulation;
+
+import static braid.simulation.ExpectedToFail.SYMPTOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.testing.SimDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Open bugs in which nodes have the same disks and messages as in another run, where what they do is right. */
+final class LookalikesTest extends Story {
+    @ExpectedToFail
+    void aRolledBackFolderFromWhenItsNodeWasAloneTakesNoWriteWhileItIsCutOff() {
+        start(1, 2, 20, 1);
+        pass(1);
+        SimDisk.Image early = node(0).host.disk().copy();
+        cluster.addNode();
+        cluster.addNode();
+        pass(20);
+        assertThat(cluster.votersOf(0)).hasSize(3);
+        cluster.nodes.forEach(node -> node.host.kill());
+
+        node(0).host.disk().restore(early);
+        node(0).restart();
+
+        assertThat(isSaved("astray")).as(SYMPTOM).isFalse();
+    }
+
+    @ExpectedToFail
+    void aNewerFolderThatIsNamedAndStartedWithTheBackupsBringsNothingBack() {
+        start(3, 2, 20, 1);
+        pass(1);
+        List<SimDisk.Image> folders = new ArrayList<>(backUp());
+        assertThat(isSaved("given up")).isTrue();
+        folders.set(2, backUp().get(2));
+
+        restore(folders, Duration.ZERO);
+
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())).as(SYMPTOM).isEmpty();
+    }
+
+    @ExpectedToFail
+    void anAbsentVoterStandsInForOneWhoseDiskHangs() {
+        start(3, 2, 20, 1);
+        node(2).host.kill();
+        pass(15);
+        assertThat(isSaved("before")).isTrue();
+        node(1).host.disk().setStalled(true);
+
+        node(2).restart();
+
+        assertThat(isSaved("after")).as(SYMPTOM).isTrue();
+    }
+
+    private boolean isSaved(String value) {
+        BraidClient client = cluster.client(cluster.newHost("writer-" + value.replace(' ', '-')));
+        CompletableFuture<?> write = client.writer().put("orders", keyIn(0), value);
+        pass(20);
+        return write.isDone() && !write.isCompletedExceptionally();
+    }
+}
