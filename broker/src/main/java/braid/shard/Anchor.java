@@ -1,6 +1,5 @@
 package braid.shard;
 
-import java.util.List;
 import braid.catalog.HistoryName;
 import braid.host.Disk;
 import braid.host.Host;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -190,7 +190,8 @@ public final class Anchor {
 
     private static List<String> ownFiles(Disk disk, String prefix) throws IOException {
         return disk.list(prefix).stream()
-                .filter(name -> name.matches(FILE + "\\.\\d+") || SPARE_RECORD.matcher(name).matches())
+                .filter(name -> name.matches(FILE + "\\.\\d+")
+                        || SPARE_RECORD.matcher(name).matches())
                 .toList();
     }
 

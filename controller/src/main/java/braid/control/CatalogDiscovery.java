@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -70,19 +71,20 @@ final class CatalogDiscovery {
         return greet(CatalogCopy.FIRST_SEED + founder);
     }
 
-    /** Greets a node that may be slow, or have just come within reach. Unlike the usual link, a new one has its whole time left. */
+    /** Greets a node that may be slow, or have just come within reach. The usual link may be about to close, so only a new one shows silence. */
     CompletableFuture<Card> greetPatiently(int node) {
         Peers peers = context.peers();
+        String address = requireNonNull(catalog.addressOf(node));
         boolean isFounder = node >= CatalogCopy.FIRST_SEED;
+        Supplier<CompletableFuture<Greeted>> anew = () -> {
+            Link link = peers.links().dial(address, isFounder ? LinkProtocol.ANY_NODE : node);
+            return link.call(greeting(), PATIENCE_MICROS).whenComplete((reply, failure) -> link.close());
+        };
         Link usual = isFounder || peers.answering().contains(node) ? peers.to(node) : null;
-        if (usual != null && usual.answers()) {
-            return usual.call(greeting(), PATIENCE_MICROS).thenApply(this::onAnswer);
-        }
-        Link link =
-                peers.links().dial(requireNonNull(catalog.addressOf(node)), isFounder ? LinkProtocol.ANY_NODE : node);
-        return link.call(greeting(), PATIENCE_MICROS)
-                .whenComplete((reply, failure) -> link.close())
-                .thenApply(this::onAnswer);
+        CompletableFuture<Greeted> reply = usual != null && usual.answers()
+                ? usual.callUntilDoubted(greeting()).exceptionallyCompose(failure -> anew.get())
+                : anew.get();
+        return reply.thenApply(this::onAnswer);
     }
 
     /** Greets a node over the link that it has dialled, for want of its address. */

@@ -42,7 +42,7 @@ public final class Control {
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
-        founders = new Founders(context, shards.replicas(), catalog, greeter);
+        founders = new Founders(context, catalog, greeter);
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
         health = new Health(context, catalog, surveyor, founding);

@@ -1,7 +1,5 @@
 package braid.control;
 
-import braid.recovery.Forks;
-import java.util.Collections;
 import braid.catalog.CatalogCopy;
 import braid.catalog.HistoryName;
 import braid.catalog.Schema.Card;
@@ -13,7 +11,8 @@ import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
-import braid.replication.Replicas;
+import braid.recovery.Forks;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,6 @@ final class Founders {
     private static final long RETRY_MICROS = 250_000;
 
     private final NodeContext context;
-    private final Replicas replicas;
     private final CatalogCopy catalog;
     private final CatalogDiscovery greeter;
     private final Links links;
@@ -62,15 +60,13 @@ final class Founders {
 
     private boolean listened;
     private boolean folderInDoubt;
-    private boolean mayBeLeftOut;
     private long outvotedUntil = Long.MIN_VALUE;
     private boolean askingAgain;
     private long cluster;
     private @Nullable String otherHistory;
 
-    Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter) {
+    Founders(NodeContext context, CatalogCopy catalog, CatalogDiscovery greeter) {
         this.context = context;
-        this.replicas = replicas;
         this.catalog = catalog;
         this.greeter = greeter;
         this.links = context.peers().links();
@@ -82,11 +78,6 @@ final class Founders {
         // Such a cluster is its own majority, so nothing else would keep it from serving.
         folderInDoubt = catalog.charter().formed()
                 && !isMost(catalog.nodes() + catalog.retired().size());
-        // So is the survivor of a forced recovery, which a later one may have left out.
-        mayBeLeftOut = catalog.nodes() > 1
-                && !catalog.recoveries().isEmpty()
-                && replicas.statuses().stream()
-                        .anyMatch(replica -> replica.members().voters().equals(List.of(context.self())));
         links.checkGreetings(this::onGreeting);
         catalog.onChange(this::reviewLinksIfClusterIsNew);
         context.loop().schedule(LISTENING_MICROS, () -> listened = true);
@@ -117,9 +108,6 @@ final class Founders {
     String doubt() {
         if (isOutvoted()) {
             return unfinishedRestore();
-        }
-        if (mayBeLeftOut) {
-            return "This node has just started, and is asking the founders whether the cluster has gone on without it.";
         }
         return folderInDoubt
                 ? "This data folder is from a cluster with fewer nodes than the founders %s. Start those, or correct 'cluster.founders'."
@@ -171,9 +159,8 @@ final class Founders {
     }
 
     private void greetAll() {
-        var unused = Futures.all(
-                        IntStream.range(0, count()).mapToObj(this::greet).toList())
-                .thenRun(() -> mayBeLeftOut = false);
+        var unused =
+                Futures.all(IntStream.range(0, count()).mapToObj(this::greet).toList());
     }
 
     private void greetWhileInDoubt() {

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Fetches newer copies of the catalog before replicas that have just started elect a leader among themselves. If the cluster
+ * Fetches newer copies of the catalog before replicas go on that were stopped, paused or without a leader. If the cluster
  * has given them up, they are then set aside before they can acknowledge a write.
  */
 final class NewsCheck {

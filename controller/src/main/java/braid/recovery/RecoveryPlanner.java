@@ -169,7 +169,11 @@ final class RecoveryPlanner {
                         : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
                 catalog.recoveries().size(),
                 silent,
-                catalog.dates().millisOf(shard == Catalog.SHARD ? Succession.of(catalog, shard).lastDatedThrough(safe) : safe));
+                catalog.dates()
+                        .millisOf(
+                                shard == Catalog.SHARD
+                                        ? Succession.of(catalog, shard).lastDatedThrough(safe)
+                                        : safe));
     }
 
     /**

@@ -199,7 +199,9 @@ public final class Restores {
         for (int shard = 0; shard < starts.size(); shard++) {
             LastStart start = starts.get(shard);
             LogMarks.Restore restore = unrecordedIn(shard, start);
-            boolean mayHaveGoneBack = announced && (hasRestarted(start) || !anyRestarted) && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
+            boolean mayHaveGoneBack = announced
+                    && (hasRestarted(start) || !anyRestarted)
+                    && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
             kept.add(restore != null ? restore.after() : mayHaveGoneBack ? start.shared() : Recovery.SPARED);
         }
         return kept;

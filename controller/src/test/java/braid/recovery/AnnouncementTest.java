@@ -1,10 +1,10 @@
 package braid.recovery;
 
-import braid.wire.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog.Recovery;
 import braid.control.TestCluster;
+import braid.wire.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,8 @@ class AnnouncementTest {
 
         Recovery restore = cluster.copy(0).recoveries().get(0);
         for (int shard = 0; shard < cluster.copy(0).shards(); shard++) {
-            assertThat(restore.concerns(shard)).isEqualTo(cluster.copy(0).replicasOf(shard).contains(3));
+            assertThat(restore.concerns(shard))
+                    .isEqualTo(cluster.copy(0).replicasOf(shard).contains(3));
         }
     }
 

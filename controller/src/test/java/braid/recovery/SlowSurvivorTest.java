@@ -50,9 +50,35 @@ class SlowSurvivorTest {
 
         slowDown(6, 7, 8);
         IntStream.of(3, 4, 5).forEach(cluster::start);
-        cluster.world.schedule(4_000_000, () -> IntStream.of(0, 1, 2).forEach(cluster::start));
+        cluster.runFor(5_000);
 
-        assertNoWriteIsLostThrough(3, 4, 5);
+        assertThat(List.of(3, 4, 5))
+                .allMatch(node -> cluster.node(node).shards().replicas().electionsWon() == 0);
+    }
+
+    @Test
+    void norDoNodesThatWerePaused() {
+        found(3);
+        IntStream.of(0, 1).forEach(node -> cluster.host(node).pause());
+        recover();
+
+        slowDown(2);
+        IntStream.of(0, 1).forEach(node -> cluster.host(node).resume());
+
+        // Their leaders may still log a write, and then stop to keep it.
+        assertThat(writeThrough(0, 1)).isSubsetOf(cluster.readAll("orders"));
+    }
+
+    @Test
+    void norDoNodesThatWereCutFromEachOtherToo() {
+        found(3);
+        List.of("db0", "db1").forEach(cluster.world.network()::isolate);
+        recover();
+
+        cluster.world.network().heal();
+        slowDown(2);
+
+        assertNoWriteIsLostThrough(0, 1);
     }
 
     @Test
@@ -87,6 +113,14 @@ class SlowSurvivorTest {
     }
 
     private void assertNoWriteIsLostThrough(int... nodes) {
+        List<String> acknowledged = writeThrough(nodes);
+
+        assertThat(cluster.refusals).isEmpty();
+        cluster.awaitReady();
+        assertThat(acknowledged).isNotEmpty().isSubsetOf(cluster.readAll("orders"));
+    }
+
+    private List<String> writeThrough(int... nodes) {
         List<String> acknowledged = new ArrayList<>();
         for (int i = 0; i < 40; i++) {
             String key = "late" + i;
@@ -96,9 +130,6 @@ class SlowSurvivorTest {
         cluster.runFor(4_000);
         cluster.world.network().heal();
         cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-        cluster.awaitReady();
-        assertThat(acknowledged).isNotEmpty().isSubsetOf(cluster.readAll("orders"));
+        return acknowledged;
     }
 }

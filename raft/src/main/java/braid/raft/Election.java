@@ -24,6 +24,7 @@ final class Election {
     private @Nullable Ballot binding;
     private int ticksLeft;
     private int attempts;
+    private long leaderlessMicros;
 
     /** Starts after the inquiry, which found the present term and a test for leaders' logs. */
     Election(ReplicaState self, TermInquiry inquiry, Runnable enterNextTerm) {
@@ -43,6 +44,7 @@ final class Election {
         trial = null;
         binding = null;
         attempts = 0;
+        leaderlessMicros = 0;
         ticksLeft = COURTESY_TICKS + turn();
     }
 
@@ -57,6 +59,7 @@ final class Election {
 
     /** Called while there is no leader. */
     void tick() {
+        leaderlessMicros += Raft.TICK_MICROS;
         if ((self.isStateSaved() || standsUnsaved()) && --ticksLeft <= 0) {
             startTrial();
         }
@@ -132,8 +135,11 @@ final class Election {
         standIfTrialIsWon();
     }
 
-    private void standIfTrialIsWon() {
-        if (trial != null && trial.isWon() && victory() == null) {
+    void standIfTrialIsWon() {
+        if (trial != null
+                && trial.isWon()
+                && victory() == null
+                && (leaderlessMicros < Raft.LONG_SILENCE_MICROS || self.environment.hasAskedAround())) {
             stand();
         }
     }

@@ -56,7 +56,7 @@ public interface Environment {
     /** A node's replica is of another history. If it leads, this node must stop. */
     void onOtherHistory(int node, boolean leads);
 
-    /** Returns whether the nodes within reach have been asked if the cluster has given this replica up. The first call begins that. */
+    /** Returns whether the nodes within reach have just been asked if the cluster has given this replica up, and otherwise begins that. */
     boolean hasAskedAround();
 
     RandomGenerator random();

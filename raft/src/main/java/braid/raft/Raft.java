@@ -40,6 +40,9 @@ public final class Raft {
     public static final int NO_LEADER = -1;
     public static final long TICK_MICROS = 50_000;
 
+    /** In this long a silence, an operator may have given a replica up. */
+    public static final long LONG_SILENCE_MICROS = 2_000_000;
+
     private final ReplicaState self;
     private final RaftLog log;
     private final AbsenceDetector rollCall;
@@ -156,6 +159,9 @@ public final class Raft {
             return;
         }
         concludeInquiry();
+        if (election != null) {
+            election.standIfTrialIsWon();
+        }
         leadIfElected();
         if (leadership != null) {
             leadership.flush();

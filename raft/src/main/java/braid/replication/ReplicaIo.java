@@ -162,7 +162,7 @@ final class ReplicaIo implements Environment {
     public boolean hasAskedAround() {
         if (askedAround == null) {
             askedAround = node.askAround().get();
-            Futures.whenDone(node.loop(), askedAround, asked -> owner.wake(), node.loop()::fail);
+            Futures.whenDone(node.loop(), askedAround, asked -> onAskedAround(), node.loop()::fail);
         }
         return askedAround.isDone();
     }
@@ -175,6 +175,11 @@ final class ReplicaIo implements Environment {
     @Override
     public Budgets budgets() {
         return node.budgets();
+    }
+
+    private void onAskedAround() {
+        node.loop().schedule(Raft.LONG_SILENCE_MICROS / 2, () -> askedAround = null);
+        owner.wake();
     }
 
     private void write(Stored record) {

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -29,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,12 +68,15 @@ public final class Replicas {
 
     private SupersededListener superseded = (shard, node, term) -> {};
     private Supplier<CompletableFuture<?>> askAround = () -> CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> askedSincePause = CompletableFuture.completedFuture(null);
+    private long awakeAtMicros = Long.MAX_VALUE;
     private long electionsWon;
     private boolean flushDue;
     private Loop.@Nullable Timer hedge;
 
     private Replicas(
-            Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) throws IOException {
+            Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets)
+            throws IOException {
         this.loop = host.loop();
         spareCheckpoints = new SpareCheckpoints(host);
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
@@ -151,7 +154,7 @@ public final class Replicas {
         command(shard, raft -> raft.onWitnesses(nodes));
     }
 
-    /** Sets what a replica waits for at its start if no trusted majority vouches for it. That may {@linkplain #setAside set it aside}. */
+    /** Sets what replicas wait for before they go on after a long silence. That may {@linkplain #setAside set them aside}. */
     public void askAroundBy(Supplier<CompletableFuture<?>> way) {
         askAround = way;
     }
@@ -161,8 +164,11 @@ public final class Replicas {
         if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
         }
-        contacts.get(fromNode).receive(raftMessages);
-        wake();
+        askAroundIfPaused();
+        if (askedSincePause.isDone()) {
+            contacts.get(fromNode).receive(raftMessages);
+            wake();
+        }
     }
 
     /** Returns the random number that tells this process from all others of its node. */
@@ -453,7 +459,17 @@ public final class Replicas {
         return Math.max(windows, checkpoints);
     }
 
+    /** Replicas that were paused together still have their leader, which would commit at once. */
+    private void askAroundIfPaused() {
+        long now = loop.nowMicros();
+        if (now - Raft.LONG_SILENCE_MICROS > awakeAtMicros && !all.isEmpty()) {
+            askedSincePause = askAround.get();
+        }
+        awakeAtMicros = now;
+    }
+
     private void tick() {
+        askAroundIfPaused();
         sizeJournal();
         contacts.tick();
         commits.tick();

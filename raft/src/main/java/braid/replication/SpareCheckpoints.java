@@ -60,7 +60,10 @@ final class SpareCheckpoints {
             writing = true;
             wanted = null;
             Futures.whenDone(
-                    host.loop(), host.worker(NAME).submit(() -> write(checkpoints)), this::onWritten, host.loop()::fail);
+                    host.loop(),
+                    host.worker(NAME).submit(() -> write(checkpoints)),
+                    this::onWritten,
+                    host.loop()::fail);
         }
     }
 

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import java.time.Duration;
 import static braid.replication.Cluster.A;
 import static braid.replication.Cluster.B;
 import static braid.replication.Cluster.C;
@@ -20,6 +19,7 @@ import braid.raft.Role;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,7 +105,8 @@ class AbsentVoterTest {
 
         cluster.start(C);
 
-        assertThat(cluster.millisUntil(() -> cluster.history(0).members().equals(Members.of(ALL)))).isLessThan(2_000);
+        assertThat(cluster.millisUntil(() -> cluster.history(0).members().equals(Members.of(ALL))))
+                .isLessThan(2_000);
     }
 
     @Test

@@ -41,7 +41,9 @@ final class LookalikesTest extends Story {
 
         restore(folders, Duration.ZERO);
 
-        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())).as(SYMPTOM).isEmpty();
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .as(SYMPTOM)
+                .isEmpty();
     }
 
     @ExpectedToFail
