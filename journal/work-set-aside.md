@@ -33,4 +33,5 @@ Those seeds tell other stories on any other code. The first three involve moves 
 | RW5, RW6, RW7 | See [flaky-tests](flaky-tests.md). |
 | Two stray consents; the start given to Go clients; `lost-arrival-released-a-hand-off`; two races of restores and stops | Ported. |
 | `busy-followers-never-applied` | Concerns its own `ApplyDelay`. |
-| `kafka-group-stands-still-after-suspension`, the memory budget, its stricter checks | Not ported yet. |
+| `kafka-group-stands-still-after-suspension` | Ported. |
+| The memory budget, its stricter checks | Not ported yet. |

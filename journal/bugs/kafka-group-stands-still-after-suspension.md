@@ -1,6 +1,6 @@
 # A librdkafka group that subscribed during an outage stands still afterwards
 
-**Found by** a test of what [an earlier fix](coordinator-for-a-suspended-token.md) left. It is still open.
+**Found by** a test of what [an earlier fix](coordinator-for-a-suspended-token.md) left.
 
 **How it showed.** Twelve consumers on librdkafka 2.0.2, each a group, knew their coordinators. Two of three nodes then failed. Those that stood still were in the state `wait-metadata`.
 
@@ -17,6 +17,9 @@ All rows but the first are single runs of each outage. Left alone, the groups of
 **Cause.** It is in the client. Before it joins, it asks for its topics' metadata, and gives that request up after a few closed connections. A stalled consumer's log showed that it later got the topic's metadata several times,
 for requests that it made on connecting, and its coordinator too. None of that made it join. Its periodic refresh does. It was not tried on Apache Kafka.
 
-**Fix.** None was tried. The request is lost with each connection that closes, and a forced recovery closes them. The manual names the setting.
+**Fix.** It is ported from [the work that was set aside](../work-set-aside.md). librdkafka's request for metadata that cannot be served is answered with `LEADER_NOT_AVAILABLE`, where its connection was closed.
+And a secured node in trouble hangs up at a connection's first request, since librdkafka takes a broken TLS handshake for final.
 
-**Test.** The known issue `kafka-group-stands-still-after-suspension`.
+**Cost.** Such a node finishes handshakes in vain.
+
+**Tests.** `FrontendTokenTest`: `aSuspendedTokenIsNamedNoCoordinator` and `aNodeInTroubleHangsUpOnlyAfterTheHandshake`.

@@ -4,11 +4,6 @@
 
 **Cause.** Offsets jump only at a recorded restore. The disks are as after a power cut, and an offset carries no evidence.
 
-**Options.** Neither was built yet.
-
-| Option | Obstacle |
-| --- | --- |
-| Jump at every start of all of a shard's nodes | It is the only whole fix. But offsets have room for about 50 of today's jumps, lag is overstated across each, and Spark stops at one. It needs small jumps, and a record that stops no group. |
-| Hold a shard once a cursor shows a lost history | It does nothing where only Kafka is used, and any reader could stop a shard with a rehearsal's cursor. |
+**Fix.** [None keeps offsets dense](../unnamed-rollbacks.md) through ordinary restarts. Apache Kafka skips the same records.
 
 **Test.** `KnownIssuesTest.anOffsetFromAfterASnapshotIsRefusedThoughNobodyNamesTheRollback`, expected to fail.

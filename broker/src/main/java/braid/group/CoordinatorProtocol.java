@@ -1,6 +1,7 @@
 package braid.group;
 
 import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Token;
@@ -15,7 +16,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a client's request gets from the node that it asked to the leader of a group's shard, and what that asks of other shards. Tags 200, 201 and 480 to 482. */
+/** How a client's request gets from the node that it asked to the leader of a group's shard, and what that asks of other shards. Tags 200, 201, 480 to 482 and 874. */
 public final class CoordinatorProtocol implements Vocabulary.Protocol {
     /**
      * Answered as the request itself is.
@@ -26,6 +27,10 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
     @Tag(200)
     public record Forward(int shard, @Nullable Token caller, ToGroup request, boolean fromMemory)
             implements ToShard<Message> {}
+
+    /** Asks any replica, which may be behind. */
+    @Tag(874)
+    public record PeekGroups(int shard, int recoveries) implements Request<GroupList> {}
 
     @Tag(201)
     public record ListInShard(int shard, int recoveries) implements ToShard<GroupList> {

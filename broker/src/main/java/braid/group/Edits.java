@@ -10,11 +10,14 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Report;
@@ -22,6 +25,8 @@ import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Located;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +125,7 @@ final class Edits {
             stops.requireNotStopped(present);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup next = write.value().after(now);
+        KafkaGroup next = withDoubtEnded(write.value().after(now), now, stamp);
         KafkaGroup value = write.evenIfStopped() ? next.withKnownLoss(now.knownLoss()) : stops.cleared(next);
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
@@ -130,6 +135,23 @@ final class Edits {
         }
         return GroupRecord.ofKafka(
                 present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
+    }
+
+    private static KafkaGroup withDoubtEnded(KafkaGroup next, KafkaGroup before, long stamp) {
+        KafkaDoubt doubt = next.doubt();
+        return doubt == null
+                        || doubt.untilMillis() != KafkaDoubt.OPEN
+                        || progressOf(before).containsAll(progressOf(next))
+                ? next
+                : next.with(new KafkaDoubt(doubt.lostAfter(), Stamps.toMillis(stamp)));
+    }
+
+    /** An earlier release's offsets get their dates as they are read. */
+    private static Set<KafkaOffset> progressOf(KafkaGroup group) {
+        return group.offsets().stream()
+                .filter(KafkaOffset::isProgress)
+                .map(offset -> offset.withUncheckedAt(KafkaOffset.CHECKED))
+                .collect(Collectors.toSet());
     }
 
     static GroupRecord existing(@Nullable GroupRecord group, String name) {

@@ -2,6 +2,8 @@ package braid.group;
 
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
+import braid.group.CoordinatorProtocol.PeekGroups;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.Request;
@@ -42,6 +44,7 @@ public final class GroupRouter {
     private static final int PAGE_BYTES = 2 << 20;
 
     private static final int SHARDS_A_PAGE = 16;
+    private static final long LEADER_PATIENCE_MICROS = 2_000_000;
 
     private final NodeContext context;
     private final StatusBudget measurings;
@@ -103,7 +106,7 @@ public final class GroupRouter {
         context.leaders().requireRoom();
         int first = Math.max(0, Math.min(request.firstShard(), shards()));
         return Futures.all(IntStream.range(first, Math.min(first + SHARDS_A_PAGE, shards()))
-                        .mapToObj(shard -> context.leaders().call(new ListInShard(shard, request.recoveries())))
+                        .mapToObj(shard -> listIn(shard, request.recoveries()))
                         .toList())
                 .thenApply(lists -> {
                     List<GroupSummary> groups = new ArrayList<>();
@@ -115,6 +118,25 @@ public final class GroupRouter {
                     }
                     return new GroupList(groups, first + taken < shards() ? first + taken : 0);
                 });
+    }
+
+    /** Kafka's fetches wait for a list that names recoveries, so a survivor then stands in for a silent leader. */
+    private CompletableFuture<GroupList> listIn(int shard, int recoveries) {
+        CompletableFuture<GroupList> list =
+                context.leaders().call(new ListInShard(shard, recoveries)).copy();
+        if (recoveries == 0) {
+            return list;
+        }
+        Loop.Timer patience = context.loop().schedule(LEADER_PATIENCE_MICROS, () -> {
+            for (int node : context.catalog().replicasOf(shard)) {
+                Futures.whenDone(
+                        context.loop(),
+                        context.peers().call(node, new PeekGroups(shard, recoveries)),
+                        list::complete,
+                        silent -> {});
+            }
+        });
+        return list.whenComplete((groups, failure) -> patience.cancel());
     }
 
     private int shards() {

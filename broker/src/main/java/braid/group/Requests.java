@@ -3,6 +3,7 @@ package braid.group;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
+import braid.group.CoordinatorProtocol.PeekGroups;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
@@ -69,6 +70,18 @@ final class Requests {
                 (shard, list) -> learnOf(list.recoveries())
                         .thenCompose(fresh -> shard.close(Stamps.NONE))
                         .thenApply(current -> list(shard)));
+        context.dispatcher()
+                .serve(
+                        PeekGroups.class,
+                        (link, peek) -> learnOf(peek.recoveries()).thenApply(fresh -> {
+                            Shard shard = shards.get(peek.shard());
+                            if (shard == null || !shard.replica().isTrusted()) {
+                                throw new BraidException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "This node has no sound copy of shard " + peek.shard() + ".");
+                            }
+                            return list(shard);
+                        }));
     }
 
     private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {

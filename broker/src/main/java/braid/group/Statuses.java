@@ -44,7 +44,7 @@ final class Statuses {
         if (stored.kind() == Kind.KAFKA) {
             return new GroupStatus(
                     stored.summary(name).withStopped(stopped),
-                    ofKafka(stored.kafka(), catalog).stream()
+                    ofKafka(stored.kafka(), stopped, catalog).stream()
                             .map(stream -> stopped ? stream.with(STOPPED) : stream)
                             .toList());
         }
@@ -101,7 +101,7 @@ final class Statuses {
         return next != null && next.stamp() == since ? next : null;
     }
 
-    private static List<StreamStatus> ofKafka(KafkaGroup group, Catalog catalog) {
+    private static List<StreamStatus> ofKafka(KafkaGroup group, boolean isStopped, Catalog catalog) {
         Comparator<KafkaPartition> order =
                 Comparator.comparing(KafkaPartition::feed).thenComparingInt(KafkaPartition::stream);
         Map<KafkaPartition, String> workers = new TreeMap<>(order);
@@ -117,7 +117,13 @@ final class Statuses {
             }
             offsets.put(new KafkaPartition(each.feed(), each.stream()), madeAnew ? 0 : each.offset());
         });
-        Map<String, Long> owedFrom = owedFrom(group);
+        // A group without offsets resumes nowhere, but a stop shows only in streams.
+        Map<String, Long> owedFrom = new HashMap<>();
+        if (!group.offsets().isEmpty()) {
+            owedFrom.putAll(owedFrom(group));
+        } else if (isStopped) {
+            group.begun().forEach(topic -> owedFrom.put(topic, 0L));
+        }
         // librdkafka and kafkajs commit nothing for a partition that was quiet while they ran.
         for (String topic : owedFrom.keySet()) {
             Feed feed = catalog.feed(topic);
@@ -145,7 +151,7 @@ final class Statuses {
     /** Returns the topics whose every partition a group resumes in, each with the millisecond when it got them, or 0 if that is unknown. */
     private static Map<String, Long> owedFrom(KafkaGroup group) {
         Map<String, Long> topics = new HashMap<>();
-        for (int i = 0; i < group.begun().size() && !group.offsets().isEmpty(); i++) {
+        for (int i = 0; i < group.begun().size(); i++) {
             if (i >= group.givenAt().size()) {
                 topics.put(group.begun().get(i), 0L);
             } else if (group.givenAt().get(i) > 0) {

@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import java.util.BitSet;
@@ -98,9 +99,16 @@ final class StopRule {
             return group;
         }
         return group.kind() == Kind.KAFKA
-                ? GroupRecord.ofKafka(group.owner(), cleared(group.kafka()))
+                ? GroupRecord.ofKafka(group.owner(), cleared(doubted(group.kafka())))
                 : group.with(group.uncommitted()
                         .resumedAfter(UncommittedWork.lastRecoveryIn(catalog), group.kind() == Kind.CHECKPOINTS));
+    }
+
+    private KafkaGroup doubted(KafkaGroup group) {
+        long lostAfter = lossesAfter(group.knownLoss()).stream()
+                .mapToLong(loss -> loss.keptIn(GroupRouter.shardOf(name, catalog.shards())))
+                .reduce(group.lostAfter(KafkaDoubt.OPEN), Math::min);
+        return lostAfter == Recovery.SPARED ? group : group.with(new KafkaDoubt(lostAfter, KafkaDoubt.OPEN));
     }
 
     private @Nullable Stop stopOf(GroupRecord group) {

@@ -56,6 +56,10 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             return new GroupTicket(other, pass, lostAfter, stopsKafkaGroup);
         }
 
+        public GroupTicket withLossAfter(long stamp) {
+            return new GroupTicket(revision, pass, Math.min(lostAfter, stamp), stopsKafkaGroup);
+        }
+
         public boolean mayBeOfALostGroup() {
             return lostAfter != NOTHING_LOST;
         }
@@ -243,7 +247,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for the groups of as many shards, from this one on, as fit in a reply. They are judged by at least so many recoveries. */
+    /** Asks for the groups of as many shards, from this one on, as fit in a reply. They are judged by at least so many recoveries.
+     * If that is above 0, a shard without a leader is listed by a surviving replica. */
     @Tag(183)
     public record ListGroups(int firstShard, int recoveries) implements Request<GroupList> {}
 
@@ -416,6 +421,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param countsAsLost whether it was refused while it might be a lost group, and has committed no progress
      * @param givenAt for each of {@code begun}, the millisecond of the stamps from which its records are the members' to read, or 0 if the
      *     group's consumers choose their partitions. Empty if that is not known
+     * @param doubt the coordinator keeps it too
      */
     @Tag(191)
     public record KafkaGroup(
@@ -428,12 +434,58 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             boolean hadProgress,
             long forgottenBefore,
             boolean countsAsLost,
-            List<Long> givenAt)
+            List<Long> givenAt,
+            @Nullable KafkaDoubt doubt)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
             this(revision, members, offsets, state, 0, List.of(), false, 0, false, List.of());
+        }
+
+        public KafkaGroup(
+                long revision,
+                List<KafkaMember> members,
+                List<KafkaOffset> offsets,
+                Bytes state,
+                int knownLoss,
+                List<String> begun,
+                boolean hadProgress,
+                long forgottenBefore,
+                boolean countsAsLost,
+                List<Long> givenAt) {
+            this(
+                    revision,
+                    members,
+                    offsets,
+                    state,
+                    knownLoss,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt,
+                    null);
+        }
+
+        public KafkaGroup with(KafkaDoubt newDoubt) {
+            return new KafkaGroup(
+                    revision,
+                    members,
+                    offsets,
+                    state,
+                    knownLoss,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt,
+                    newDoubt);
+        }
+
+        /** Returns {@link GroupTicket#lostAfter} for a topic that the group got at a millisecond, by its {@link #doubt}. */
+        public long lostAfter(long givenAtMillis) {
+            return doubt != null && givenAtMillis <= doubt.untilMillis ? doubt.lostAfter : GroupTicket.NOTHING_LOST;
         }
 
         public KafkaGroup at(long newRevision) {
@@ -447,7 +499,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt);
+                    givenAt,
+                    doubt);
         }
 
         /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
@@ -467,17 +520,28 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                             false,
                             forgottenBefore,
                             countsAsLost,
-                            givenAt)
+                            givenAt,
+                            doubt)
                     .after(this);
         }
 
-        /** Takes over the progress of the revision before. A group without offsets is as good as new. */
+        /** Takes over the progress and the doubt of the revision before. A group without offsets is as good as new. */
         public KafkaGroup after(KafkaGroup before) {
             boolean had = before.hasProgress()
                     && !offsets.isEmpty()
                     && offsets.stream().noneMatch(KafkaOffset::isProgress);
             return new KafkaGroup(
-                    revision, members, offsets, state, knownLoss, begun, had, forgottenBefore, countsAsLost, givenAt);
+                    revision,
+                    members,
+                    offsets,
+                    state,
+                    knownLoss,
+                    begun,
+                    had,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt,
+                    before.doubt);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
@@ -491,7 +555,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt);
+                    givenAt,
+                    doubt);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -509,8 +574,18 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt);
+                    givenAt,
+                    doubt);
         }
+    }
+
+    /**
+     * A group was resumed after a loss that may have taken topics from its record. Those with which it comes back may be among them.
+     *
+     * @param untilMillis the millisecond of the stamps in which it next committed progress, or {@link #OPEN}
+     */
+    public record KafkaDoubt(long lostAfter, long untilMillis) {
+        public static final long OPEN = Long.MAX_VALUE;
     }
 
     /** {@code sessionMillis} is 0 if it is not known. */

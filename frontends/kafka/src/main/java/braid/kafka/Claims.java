@@ -42,6 +42,7 @@ final class Claims {
     private record Asked(long offset, CompletableFuture<Claim> claim) {}
 
     private static final int CLAIM_BYTES = 400;
+    private static final long EXACT_IN_JAVASCRIPT = 1L << 53;
 
     private final Map<TopicPartition, Asked> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
@@ -177,9 +178,19 @@ final class Claims {
                 })
                 .thenApply(end -> {
                     Claim claim = new Claim(feed, name.partition(), end);
+                    requireExact(call, claim);
                     addDelivery(call, claim, offset, offset);
                     return claim;
                 });
+    }
+
+    private static void requireExact(Call<?> call, Claim claim) {
+        if (claim.numbering.offsetAfter(claim.end) >= EXACT_IN_JAVASCRIPT
+                && call.connection().software.equals("confluent-kafka-javascript")) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "This client rounds offsets above 2^53, and would skip records. Give it a new feed over the same tables.");
+        }
     }
 
     private void addDelivery(Call<?> call, Claim claim, long from, long to) {

@@ -11,6 +11,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -295,7 +296,7 @@ final class Commits {
                                 firstJoinMillis,
                                 each.generation() != last.number(),
                                 hasProgress,
-                                each.lostAfter())));
+                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())))));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -320,7 +321,7 @@ final class Commits {
                         stored.getOrDefault(topic, Map.of()),
                         pasts.get(topic),
                         last.dropped().mayInclude(topic),
-                        ticket,
+                        ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
                         !record.members().isEmpty(),
                         isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));

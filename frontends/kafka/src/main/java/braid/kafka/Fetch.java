@@ -345,5 +345,7 @@ final class Fetch {
                     .removeIf(answer -> answer.errorCode() == Errors.NONE.code()
                             && answer.highWatermark() == FetchPosition.UNKNOWN);
         }
+        // It demands more bytes for each topic than an empty one with a short name has.
+        reply.responses().removeIf(topic -> topic.partitions().isEmpty());
     }
 }

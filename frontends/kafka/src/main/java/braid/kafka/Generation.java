@@ -72,6 +72,10 @@ record Generation(
             return lostFrom == 0 ? GroupTicket.NOTHING_LOST : lostFrom - 1;
         }
 
+        long givenAt() {
+            return Math.max(millis, lastJoinMillis);
+        }
+
         JoinPoint moment() {
             return new JoinPoint(millis, lastJoinMillis, silentShards, reached);
         }
@@ -86,7 +90,7 @@ record Generation(
     /** Returns what a group's record says of its topics. One without a protocol has never had a member. */
     static List<Long> givenAt(String protocolType, Collection<Beginning> beginnings) {
         return beginnings.stream()
-                .map(each -> protocolType.isEmpty() ? 0 : Math.max(each.millis, each.lastJoinMillis))
+                .map(each -> protocolType.isEmpty() ? 0 : each.givenAt())
                 .toList();
     }
 

@@ -126,7 +126,7 @@ record StartOffsets(
 
     /**
      * An offset that lay beyond the end when it was committed gives way to that end. One that still does is left to the
-     * fetch, which refuses it, and so is one that has expired or is unsafe.
+     * fetch, which refuses it, and so is one that has expired or is unsafe. If it would pass expired records that came after it, offset 0 gets the error.
      */
     private CompletableFuture<Start> check(KafkaOffset offset, Start stored) {
         int partition = offset.stream();
@@ -141,7 +141,11 @@ record StartOffsets(
                                     ? completedFuture(stored)
                                     : caller.offset(feed, partition, Goal.STAMP_TIME, offset.uncheckedAt())
                                             .thenApply(then ->
-                                                    new Start(Numbering.of(then).offsetAt(then.changes()), false)));
+                                                    new Start(Numbering.of(then).offsetAt(then.changes()), false)))
+                            .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                                    ? caller.offset(feed, partition, Goal.FIRST_KEPT, Offset.NONE)
+                                            .thenApply(first -> position < first.changes() ? stored : Start.ZERO)
+                                    : CompletableFuture.failedFuture(failure));
                 })
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
                                 || Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)

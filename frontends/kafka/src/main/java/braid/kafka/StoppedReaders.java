@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
 import braid.kafka.Claims.Claim;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
@@ -29,7 +31,10 @@ import org.apache.kafka.common.utils.Utils;
 final class StoppedReaders {
     private static final long ASK_AGAIN_MICROS = 1_000_000;
 
-    private record Stopped(Set<String> topics, Set<Long> consumers) {}
+    /** A group that cannot be read for so long may have any consumer. */
+    private static final long READ_MICROS = 1_000_000;
+
+    private record Stopped(Set<String> topics, LongPredicate consumers) {}
 
     private final FrontendContext context;
     private final BraidClient client;
@@ -57,7 +62,7 @@ final class StoppedReaders {
         return KafkaErrors.orElse(
                 stoppedAfter(claim.numbering().recoveries()).thenApply(stopped -> {
                     stopped.forEach((name, group) -> {
-                        if (group.consumers.contains(consumer)
+                        if (group.consumers.test(consumer)
                                 && group.topics.contains(claim.feed().name())) {
                             throw new BraidException(
                                     ErrorCode.UNAVAILABLE,
@@ -94,7 +99,11 @@ final class StoppedReaders {
         CompletableFuture<Void> read = completedFuture(null);
         for (GroupSummary group : all) {
             if (group.stopped() && group.kind() == Kind.KAFKA) {
-                read = read.thenCompose(before -> consumersOf(group.name()))
+                read = read.thenCompose(before -> Futures.<LongPredicate>within(
+                                context.loop(),
+                                READ_MICROS,
+                                consumersOf(group.name()).thenApply(known -> known::contains),
+                                any -> true))
                         .thenAccept(consumers ->
                                 found.put(group.name(), new Stopped(Set.copyOf(group.feeds()), consumers)));
             }

@@ -3,6 +3,11 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaProtocol.ClaimOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +16,11 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +95,65 @@ final class KafkaFetchesTest extends Story {
 
         offsets[0] = 0;
         assertThat(FetchResponse.recordsSize(fetch().get(0))).isPositive();
+    }
+
+    @Test
+    void confluentsJavaScriptClientIsRefusedOffsetsThatItWouldRound() {
+        beginAboveTheNumbersOfJavaScript();
+
+        assertThat(errorAt(0, "confluent-kafka-javascript")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(errorAt(0, "confluent-kafka-python")).isEqualTo(Errors.NONE);
+    }
+
+    /** It has the name that kcat has. */
+    @ExpectedToFail
+    void soIsNodeRdkafka() {
+        beginAboveTheNumbersOfJavaScript();
+
+        assertThat(errorAt(0, "librdkafka")).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+    }
+
+    /** So kafka-go does without a group, and tells its program nothing. */
+    @ExpectedToFail
+    void readerThatRaisesAnExpiredOffsetToTheBeginningIsRefused() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(10)), SMALL), 20, 1);
+        save("key");
+        pass(30);
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic()
+                        .setName(changes.name())
+                        .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(-2)))));
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        long first = world.await(consumer.call(SimNode.kafkaAddressOf(0), request, 1, ListOffsetsResponseData.class))
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0)
+                .offset();
+
+        assertThat(errorAt(Math.max(0, first), "")).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+    }
+
+    private void beginAboveTheNumbersOfJavaScript() {
+        start(1, 1, 1, 1);
+        var latest = new FindOffset(changes.id(), 0, Goal.LATEST, 0);
+        while (Numbering.of(world.await(cluster.operator.call(latest))).offsetAfter(0) < 1L << 53) {
+            node(0).host.kill();
+            restore(List.of(node(0).host.disk().copy()), Duration.ZERO);
+        }
+        writer = new SimWriter(cluster);
+        save("key");
+    }
+
+    private Errors errorAt(long offset, String software) {
+        var client = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        client.introduceAs(software);
+        var asked = new FetchPartition().setFetchOffset(offset);
+        var request = new FetchRequestData()
+                .setMaxWaitMs(2_000)
+                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(List.of(asked))));
+        var reply = world.await(client.call(SimNode.kafkaAddressOf(0), request, 11, FetchResponseData.class));
+        return Errors.forCode(reply.responses().get(0).partitions().get(0).errorCode());
     }
 
     private void begin() {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.group.GroupRouter;
 import braid.model.View;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.KafkaTeam.Client;
 import braid.simulation.check.KafkaGroupLog;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +34,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Kafka group reads a partition, of which one shard is recovered by force. The group's own shard is on other nodes. */
 final class KafkaLossesTest extends Story {
@@ -160,6 +165,29 @@ final class KafkaLossesTest extends Story {
         assertThat(first.get(1).errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
         network.intercept(null);
         assertThat(fetch(consumer, node(0), 0, 1).get(0)).matches(KafkaLossesTest::hasRecords);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gapIsCrossedWhileAnotherShardHasNoMajorityUnlessThatHasAStoppedGroupOfTheTopic(boolean hasOne) {
+        start(6, 2, 20, 2);
+        String group = LostGroupsTest.groupIn(RECOVERED, "other");
+        var offset = new KafkaOffset(hasOne ? changes.name() : orders.name(), 0, 0, "", changes.identity());
+        var record = new KafkaGroup(0, List.of(), List.of(offset), Bytes.EMPTY);
+        world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
+        restore(backUp(), Duration.ZERO);
+        writer = new SimWriter(cluster);
+        save(keyOfStream(0));
+        survivor = followerOf(RECOVERED);
+        stopTheMajority();
+        var consumer = new SimKafkaClient(cluster, cluster.newHost("consumer")).patiently();
+
+        boolean gotRecords = false;
+        for (long until = world.nowMicros() + 30_000_000; world.nowMicros() < until && !gotRecords; pass(1)) {
+            gotRecords = hasRecords(fetch(consumer, leaderOf(0), 0).get(0));
+        }
+
+        assertThat(gotRecords).isEqualTo(!hasOne);
     }
 
     /** Spark plans a batch of limited size by adding to the offset that it has reached. */

@@ -281,6 +281,32 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(2L, 2L);
     }
 
+    @Test
+    void norDoesItOnceRecordsBeforeItHaveExpired() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        storeUnchecked(2, 4);
+        pass(5);
+        save(2, i -> keyOfStream(1));
+        pass(45);
+
+        assertThat(starts(TOPIC)).as("0 has expired").containsExactly(2L, 0L);
+    }
+
+    /** It asked for the latest, which no request says. A group that fails before its first commit needs the 0. */
+    @ExpectedToFail
+    void aGroupThatNeverCommitsStartsWhereItAsksThoughItFirstMetAnEmptyTopic() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        join();
+        starts(TOPIC);
+        save(2, this::keyOfStream);
+        replaceTheMember();
+
+        assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
     /** The record's last write is the only date that its offsets have. */
     @Test
     void anOldOffsetThatWasWithinThePartitionWhenItsGroupWasLastStoredStands() {
@@ -355,6 +381,31 @@ final class KafkaStartsTest extends Story {
         assertThat(whileQuiet).containsExactly(Lag.NONE, Lag.NONE);
         pass(45);
         assertThat(lags().get(1).problem()).contains("retention");
+    }
+
+    /** No consumer asks while the group is stopped. The backup does not know that it has added a topic. */
+    @Test
+    void resumedGroupSkipsNothingInTheTopicsWithWhichItComesBack() {
+        start(3, SHARDS, 20, 2);
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        world.await(cluster.operator.admin().createFeed("later", List.of("orders"), 2));
+        connect();
+        save(2, this::keyOfStream);
+        commit(TOPIC, "", 1, 1);
+        restore(backUp(), Duration.ZERO);
+        writer = new SimWriter(cluster);
+        save(2, this::keyOfStream);
+        world.await(cluster.operator.groups().resume(group));
+        world.await(cluster.operator.admin().acceptNewGroups());
+        pass(1);
+
+        connect();
+        assertThat(starts(ADDED)).containsExactly(0L, 0L);
+        join(TOPIC, ADDED);
+        commit(TOPIC, "", 2, 2);
+        assertThat(starts(ADDED)).containsExactly(0L, 0L);
+        join(TOPIC, ADDED, "later");
+        assertThat(starts("later")).containsExactly(NO_OFFSET, NO_OFFSET);
     }
 
     @Test

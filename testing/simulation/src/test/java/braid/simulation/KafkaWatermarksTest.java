@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.SimCluster.Plan;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.time.Duration;
@@ -126,6 +127,41 @@ final class KafkaWatermarksTest extends Story {
 
         assertThat(fetch().stream().map(PartitionData::highWatermark))
                 .isEqualTo(software.equals("librdkafka") ? List.of(0L) : List.of(0L, -1L, -1L, -1L));
+        network.intercept(null);
+    }
+
+    @ExpectedToFail
+    void consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer() {
+        begin("");
+        String key = keyOfStream(1);
+        save(60_000, number -> key);
+        maxBytes = 1;
+        fetch();
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof ReadEnds)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        save(key);
+        pass(1);
+
+        long end = fetch().get(1).highWatermark();
+        network.intercept(null);
+        assertThat(end).as(ExpectedToFail.SYMPTOM).isIn(-1L, 60_001L);
+    }
+
+    /** librdkafka cannot parse an answer with many short topics that have no partitions. */
+    @Test
+    void topicWithoutAnyKnownEndIsLeftOutForLibrdkafka() {
+        begin("librdkafka");
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, envelope.message() instanceof ClaimOffset ? 2_000_000 : 0));
+        var topic = new FetchTopic().setTopic(changes.name()).setPartitions(List.of(new FetchPartition()));
+        var request = new FetchRequestData().setTopics(List.of(topic));
+
+        var reply = world.await(consumer.call(SimNode.kafkaAddressOf(0), request, 11, FetchResponseData.class));
+
+        assertThat(reply.responses()).isEmpty();
         network.intercept(null);
     }
 

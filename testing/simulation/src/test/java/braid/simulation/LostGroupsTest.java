@@ -253,6 +253,18 @@ final class LostGroupsTest extends Story {
         assertThat(findings).map(Finding::cause).noneMatch(cause -> cause.contains("0 shards"));
     }
 
+    @Test
+    void theDoctorNamesAStoppedKafkaGroupThatHasNoOffsets() {
+        loseAllOfShardOne();
+        assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        pass(5);
+
+        assertThat(world.await(client.call(new Diagnose())).findings())
+                .filteredOn(finding -> finding.ailment() == Ailment.GROUP_UNSAFE)
+                .map(Finding::subject)
+                .containsExactly("group " + inLostShard);
+    }
+
     static String groupIn(int shard, String prefix) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> prefix + i)
