@@ -30,9 +30,11 @@ final class Stretches {
         List<CountMatching> ahead = new ArrayList<>();
         for (int next = 0; next < layouts.size(); ) {
             Layout layout = layouts.get(next);
+            // The dropped layouts since the stream's last hand-off gave it the same partitions.
+            long since = next == 0 ? feed.horizonOf(cursor.stream()) : layout.since();
             next = index.nextChange(cursor.stream(), next);
             long end = next < layouts.size() ? layouts.get(next).since() : Long.MAX_VALUE;
-            Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
+            Position from = done.stamp() > since ? done : Position.passed(since);
             if (from.completeStamp() < end) {
                 Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
                 sharesOf(feed)

@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandler;
@@ -24,6 +25,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,9 @@ public final class Sockets {
 
     /** Returns whether what a pipeline has caught is a broken connection or bytes that cannot be decoded, and no bug. */
     public static boolean isOtherSidesFault(Throwable caught) {
-        return caught instanceof IOException || caught instanceof CodecException;
+        return caught instanceof IOException
+                || caught instanceof UncheckedIOException
+                || caught instanceof ChannelException
+                || caught instanceof CodecException;
     }
 }

@@ -69,6 +69,19 @@ class PruningTest extends Story {
     }
 
     @Test
+    void aDroppedLayoutHidesNoExpiredCheckpointAndInventsNone() {
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.latest()));
+        save(keyOfStream(3));
+        world.await(move(visitor, 1));
+        pruneAll();
+
+        var streams = world.await(cluster.operator.groups().show("search")).streams();
+
+        assertThat(streams.get(3).lag().problem()).containsIgnoringCase("retention");
+        assertThat(streams.get(0).lag().problem()).isEmpty();
+    }
+
+    @Test
     void cursorsOfOtherStreamsOfTheTopicAndFromAHorizonOnAreStillGood() {
         world.await(move(visitor, 1));
         Cursor untouched = readToEnd(reader(3)).lastCursor();
