@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.catalog.SkippedFeedIds;
 import braid.catalog.Catalog;
 import braid.group.GroupRecord.FeedName;
 import braid.link.Futures;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the groups of dropped feeds. A Kafka group belongs to no feed, and keeps its offsets: without them, its
- * consumers would by default start at the end of a new feed of the same name.
+ * consumers would by default start at the end of a new feed of the same name. For that reason the groups of a lost feed stay too.
  */
 final class OrphanSweeper {
     private final Catalog catalog;
@@ -56,6 +57,6 @@ final class OrphanSweeper {
     }
 
     private boolean isGone(FeedName feed) {
-        return catalog.feed(feed.id()) == null;
+        return catalog.feed(feed.id()) == null && !SkippedFeedIds.isLost(feed.id(), catalog);
     }
 }

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import braid.catalog.SkippedFeedIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -83,10 +84,11 @@ public final class Ids {
                         > catalog.factAt(Schema.CHARTER.key("")).stamp();
     }
 
-    /** Keeps what the stamps show through another recovery of the catalog, which gives all facts the same. */
+    /** Notes which feeds a recovery of the catalog may lose, and keeps what the stamps show, since it gives all facts the same. */
     static void restate(Draft draft, CatalogCopy catalog) {
+        Last last = lastIn(catalog);
+        draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, Integer.MAX_VALUE));
         if (wereUsedUnasked(catalog)) {
-            Last last = lastIn(catalog);
             draft.put(
                     LAST, "", new Last(last.table, last.feed, catalog.charter().epoch()));
         }
@@ -115,7 +117,9 @@ public final class Ids {
                         int table = answers.stream().mapToInt(LastTable::table).reduce(last.table, Math::max);
                         long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed, Math::max)
                                 + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
-                        draft.put(LAST, "", new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch));
+                        Last leapt = new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch);
+draft.put(LAST, "", leapt);
+draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.feed));
                     }
                 }));
     }

@@ -85,6 +85,27 @@ class LostFactsTest {
     }
 
     @Test
+    void theGroupOfALostFeedStaysToRefuseItsWorkersButThatOfADroppedOneGoes() {
+        cluster.await(cluster.client.groups().checkpoint("old", "changes", 0, Start.earliest()));
+        missFromNow();
+        createFeed("lost");
+        cluster.await(cluster.client.groups().checkpoint("team", "lost", 0, Start.latest()));
+
+        recoverAndGiveUpWhatWasLost();
+        cluster.runFor(10_000);
+        createFeed("lost");
+        createFeed("new");
+        cluster.await(cluster.client.groups().checkpoint("new", "new", 0, Start.latest()));
+        cluster.await(admin.dropFeed("changes"));
+        cluster.await(admin.dropFeed("new"));
+        cluster.runFor(10_000);
+
+        assertThatThrownBy(() -> cluster.await(cluster.client.groups().checkpoint("team", "lost", 0, Start.latest())))
+                .hasMessageContaining("belongs to another feed");
+        assertThat(cluster.await(cluster.client.groups().list())).hasSize(1);
+    }
+
+    @Test
     void aFeedWhoseDropWasLostCanBeReadAndMoved() {
         resize("changes", 6);
         missFromNow();
