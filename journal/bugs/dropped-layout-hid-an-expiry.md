@@ -6,4 +6,4 @@
 
 **Fix.** The first stretch begins at the stream's last dropped hand-off.
 
-**Test.** `PruningTest.aDroppedLayoutHidesNoExpiredCheckpointAndInventsNone`. The script passed once. **Cost:** none.
+**Test.** `PruningTest.aDroppedLayoutHidesNoExpiredCheckpointAndInventsNone`, seen to fail without the fix. The script passed once. **Cost:** none.

@@ -1,7 +1,7 @@
 package braid.group;
 
-import braid.catalog.SkippedFeedIds;
 import braid.catalog.Catalog;
+import braid.catalog.SkippedFeedIds;
 import braid.group.GroupRecord.FeedName;
 import braid.link.Futures;
 import braid.protocol.GroupProtocol.Kind;

@@ -1,12 +1,12 @@
 package braid.recovery;
 
-import braid.catalog.SkippedFeedIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
+import braid.catalog.SkippedFeedIds;
 import braid.link.Futures;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -26,8 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Hands out the ids of tables and feeds. A catalog that was forced back to life may have lost the last ones, while shards
- * still have changes and fences under them. So in each epoch the counts first move past all that can be in use.
+ * Hands out the ids of tables and feeds. A catalog that was restored or forced back to life may have lost the last ones, while shards
+ * still have changes and fences under them. So in each history the counts first move past all that can be in use.
  */
 public final class Ids {
     private static final Kind<Last> LAST = new Kind<>("ids/", Last.class);
@@ -41,9 +41,15 @@ public final class Ids {
      * Feeds are numbered after all possible tables, so they do not use up the ids that fit in a partition's.
      *
      * @param epoch of the catalog in which no higher id was known to be in use
+     * @param branch likewise, the number of its branch
      */
-    private record Last(int table, int feed, long epoch) {
-        static final Last NONE = new Last(0, Limits.TABLES + 1, 0);
+    private record Last(int table, int feed, long epoch, long branch) {
+        static final Last NONE = new Last(0, Limits.TABLES + 1, 0, 0);
+
+        boolean holdsFor(CatalogCopy catalog) {
+            return epoch == catalog.charter().epoch()
+                    && branch == catalog.branch().number();
+        }
     }
 
     private final NodeContext context;
@@ -90,14 +96,15 @@ public final class Ids {
         draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, Integer.MAX_VALUE));
         if (wereUsedUnasked(catalog)) {
             draft.put(
-                    LAST, "", new Last(last.table, last.feed, catalog.charter().epoch()));
+                    LAST, "", new Last(last.table, last.feed, catalog.charter().epoch(), last.branch));
         }
     }
 
     /** Completes once ids can be handed out. After a recovery of the catalog, that takes an answer from every shard. */
     public CompletableFuture<?> prepare() {
         long epoch = catalog.charter().epoch();
-        if (lastIn(catalog).epoch == epoch) {
+        long branch = catalog.branch().number();
+        if (lastIn(catalog).holdsFor(catalog)) {
             return completedFuture(null);
         } else if (!catalog.charter().formed()) { // It may not know its shards yet, and would ask none.
             return CompletableFuture.failedFuture(justRecovered());
@@ -108,18 +115,20 @@ public final class Ids {
                 .exceptionally(error -> {
                     throw new BraidException(
                             ErrorCode.UNAVAILABLE,
-                            "The catalog was recovered by force, so every shard must first say which ids are in use. "
+                            "The catalog was restored or recovered by force, so every shard must first say which ids are in use. "
                                     + Futures.cause(error).getMessage());
                 })
                 .thenCompose(answers -> editor.edit(draft -> {
                     Last last = lastIn(catalog);
-                    if (last.epoch != epoch && catalog.charter().epoch() == epoch) {
+                    if (!last.holdsFor(catalog)
+                            && catalog.charter().epoch() == epoch
+                            && catalog.branch().number() == branch) {
                         int table = answers.stream().mapToInt(LastTable::table).reduce(last.table, Math::max);
                         long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed, Math::max)
                                 + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
-                        Last leapt = new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch);
-draft.put(LAST, "", leapt);
-draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.feed));
+                        Last leapt = new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch, branch);
+                        draft.put(LAST, "", leapt);
+                        draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.feed));
                     }
                 }));
     }
@@ -129,7 +138,7 @@ draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.fe
         if (last.table >= Limits.TABLES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
         }
-        draft.put(LAST, "", new Last(last.table + 1, last.feed, last.epoch));
+        draft.put(LAST, "", new Last(last.table + 1, last.feed, last.epoch, last.branch));
         return last.table + 1;
     }
 
@@ -138,7 +147,7 @@ draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.fe
         if (last.feed == Integer.MAX_VALUE) {
             throw new BraidException(ErrorCode.TOO_LARGE, "The cluster has used up its ids for feeds.");
         }
-        draft.put(LAST, "", new Last(last.table, last.feed + 1, last.epoch));
+        draft.put(LAST, "", new Last(last.table, last.feed + 1, last.epoch, last.branch));
         return last.feed + 1;
     }
 
@@ -154,7 +163,7 @@ draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.fe
 
     private Last prepared() {
         Last last = lastIn(catalog);
-        if (last.epoch != catalog.charter().epoch()) {
+        if (!last.holdsFor(catalog)) {
             throw justRecovered();
         }
         return last;

@@ -55,6 +55,7 @@ public final class LeftOutFolder {
     private final List<StoredShard> replicas = new ArrayList<>();
     private final Map<Integer, Comparison> comparisons;
     private final boolean catalogWasRecovered;
+    private final boolean mayHaveLostTables;
     private final int lastSharedTable;
 
     /** Looks at the catalog and at some shards. */
@@ -69,6 +70,7 @@ public final class LeftOutFolder {
         LeftOutCatalog.all(facts, Schema.FEED, Stamps.NONE)
                 .forEach(each -> presentTables.put(each.feed().id(), each.feed()));
         catalogWasRecovered = Edition.of(copy).epoch() != 0;
+        mayHaveLostTables = catalogWasRecovered || Edition.of(copy).branch() != 0;
         comparisons = Comparison.load(disk);
         List<StoredShard> stored = StoredShard.allOn(disk);
         for (StoredShard replica : stored) {
@@ -222,7 +224,7 @@ public final class LeftOutFolder {
         }
         // An id that occurs where the logs agree is never used again. Without a recovery, an unknown id is only newer
         // than the copy.
-        return new Named(id, UNNAMED + id, present != null || !catalogWasRecovered);
+        return new Named(id, UNNAMED + id, present != null || !mayHaveLostTables);
     }
 
     /** Besides a replica of an era that has ended, that is one of a higher era for which the node has stopped. */

@@ -1,0 +1,59 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.recovery.LeftOutFolder;
+import braid.testing.SimDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The catalog's folders were copied before a table was made, and the other replica set's after it was written. */
+final class UnevenBackupTest extends Story {
+    @BeforeEach
+    void restoreFoldersOfTwoMoments() {
+        start(6, 2, 20, 1);
+        List<SimDisk.Image> folders = new ArrayList<>(backUp().subList(0, 3));
+        cluster.nodes
+                .subList(0, 3)
+                .forEach(node -> assertThat(cluster.replicasOf(0)).contains(node));
+        world.await(cluster.operator.admin().createTable("payroll", 20));
+        for (int i = 0; i < 20; i++) {
+            world.await(cluster.operator.writer().put("payroll", "key" + i, "wage"));
+        }
+        folders.addAll(backUp().subList(3, 6));
+        cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> named = Restorer.named(world, folders);
+        cluster.nodes.forEach(node -> node.host.disk().copyIn(named.get(node.id())));
+        cluster.nodes.subList(0, 3).forEach(SimNode::restart);
+        pass(10);
+        cluster.nodes.subList(3, 6).forEach(SimNode::restart);
+        awaitHealth();
+        pass(10);
+        assertThat(world.await(cluster.operator.admin().status()).problems())
+                .anyMatch(problem -> problem.contains("lost these tables"));
+    }
+
+    @Test
+    void aNewTableHasNoneOfItsChanges() {
+        world.await(cluster.operator.admin().createTable("menu", 20));
+
+        assertThat(read(ReadOptions.feed("menu").from(Start.earliest()).untilNow()))
+                .isEmpty();
+    }
+
+    @Test
+    void itsChangesCanBeSalvaged() throws IOException {
+        node(5).host.kill();
+        List<String> tables = new ArrayList<>();
+        Salvager salvager = (table, position, change) -> tables.add(table);
+
+        salvager.takeAll(new LeftOutFolder(node(5).host.disk(), shard -> true));
+
+        assertThat(tables).containsOnly("#2");
+    }
+}
