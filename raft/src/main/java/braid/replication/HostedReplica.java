@@ -17,6 +17,8 @@ import braid.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -305,10 +307,23 @@ final class HostedReplica implements Replica {
         check(isLeader(), "Only a leader takes proposals", shard);
         check(payload.length() <= MAX_BYTES, "An entry is too large", shard, payload);
         node.commits().onEntriesFrom(node.self());
+        return drive(raft -> raft.propose(stamp, payload));
+    }
+
+    /** Does as {@link #drive}, for a call with no result. */
+    void command(Consumer<Raft> command) {
+        var unused = drive(raft -> {
+            command.accept(raft);
+            return true;
+        });
+    }
+
+    /** Calls Raft, and stops the node if that fails. The caller may be a request, whose boundary would let the node go on. */
+    private <T> T drive(Function<Raft, T> call) {
         try {
-            return touch().propose(stamp, payload);
+            return call.apply(touch());
         } catch (RuntimeException bug) {
-            node.loop().fail(bug); // The caller may be a request, whose boundary would let the node go on.
+            node.loop().fail(bug);
             throw bug;
         }
     }
@@ -318,7 +333,7 @@ final class HostedReplica implements Replica {
         if (removed) {
             return Futures.refused(ErrorCode.CLOSED, "Shard " + shard + " has left this node.");
         }
-        touch().checkpoint(index, state);
+        command(raft -> raft.checkpoint(index, state));
         return whenSaved();
     }
 
@@ -351,7 +366,7 @@ final class HostedReplica implements Replica {
     @Override
     public void wantPromptCommits(boolean wanted) {
         awaited = wanted;
-        touch().wantPromptCommits(wanted);
+        command(raft -> raft.wantPromptCommits(wanted));
     }
 
     /** No entry can help a hung disk, so a pause lasts as long as that does. */

@@ -132,7 +132,7 @@ public final class Replicas {
 
     /** Tells the replicas, before any message, that their folder is a copy. Completes once they have saved that. */
     public CompletableFuture<Void> markCopied() {
-        all.forEach(replica -> replica.touch().onCopied());
+        all.forEach(replica -> replica.command(raft -> raft.onCopied()));
         CompletableFuture<Void> saved = new CompletableFuture<>();
         commits.whenDurable(() -> saved.complete(null));
         wake();
@@ -197,7 +197,7 @@ public final class Replicas {
 
     /** A node, maybe this one, is about to stop. Its shards record at once if another voter's process has ended. */
     public void onStopping(int node) {
-        all.forEach(replica -> replica.touch().onStopping(node));
+        all.forEach(replica -> replica.command(raft -> raft.onStopping(node)));
     }
 
     /** Returns whether some shard has yet to record that a voter has gone or come back, which it cannot without this node. */
@@ -218,9 +218,9 @@ public final class Replicas {
         } else if (replica.hasOutlivedItsInvitation(members)) {
             startAnew(shard, 0, members);
         } else if (!neverLed) {
-            replica.touch().onKnownToHaveBeenLed();
+            replica.command(raft -> raft.onKnownToHaveBeenLed());
             if (members.isVoter(surroundings.self())) {
-                replica.touch().onNamedAsVoter();
+                replica.command(raft -> raft.onNamedAsVoter());
             }
         }
     }
@@ -254,7 +254,7 @@ public final class Replicas {
         HostedReplica replica = byShard.get(shard);
         if (replica != null && replica.raft().isAside() != wanted) {
             LOG.warn("{} the replica of shard {}", wanted ? "Setting aside" : "Taking back", shard);
-            replica.touch().setAside(wanted);
+            replica.command(raft -> raft.setAside(wanted));
         }
     }
 
@@ -381,7 +381,7 @@ public final class Replicas {
             throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " is being copied to this node. Try again.");
         }
         LOG.warn("Forcing the recovery of shard {} from this node's log: {}", shard, replica.status());
-        replica.touch().forceRecover(voters, knownTerm, loop.wallMicros());
+        replica.command(raft -> raft.forceRecover(voters, knownTerm, loop.wallMicros()));
     }
 
     private static void requireVoters(List<Integer> voters) {
@@ -418,7 +418,7 @@ public final class Replicas {
     private void command(int shard, Consumer<Raft> command) {
         HostedReplica replica = byShard.get(shard);
         if (replica != null) {
-            command.accept(replica.touch());
+            replica.command(command);
         }
     }
 
@@ -528,18 +528,18 @@ public final class Replicas {
         @Override
         public void onRestarted(int node, long incarnation) {
             commits.whenDurable(() -> contacts.get(node).onRemembered(incarnation));
-            all.forEach(replica -> replica.touch().onPeerRestarted(node));
+            all.forEach(replica -> replica.command(raft -> raft.onPeerRestarted(node)));
         }
 
         @Override
         public void onUnreachable(int node) {
             LOG.warn("Lost touch with node {}", node);
-            all.forEach(replica -> replica.touch().onPeerUnreachable(node));
+            all.forEach(replica -> replica.command(raft -> raft.onPeerUnreachable(node)));
         }
 
         @Override
         public void onMessagesLost(int node) {
-            all.forEach(replica -> replica.touch().onMessagesLost(node));
+            all.forEach(replica -> replica.command(raft -> raft.onMessagesLost(node)));
         }
 
         @Override

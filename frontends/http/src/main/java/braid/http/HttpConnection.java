@@ -197,7 +197,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         largestHeadBytes = Math.max(largestHeadBytes, bytes);
         if (unwelcome != null) {
-            throw unwelcome;
+            if (!request.uri().equals(MonitorRoutes.HEALTH)) {
+                throw unwelcome;
+            }
+            HttpUtil.setKeepAlive(request, false); // A full node is alive, but has no place for the probe to stay.
         }
         RequestHead.checkEncoding(request);
         checkSize(HttpUtil.getContentLength(request, 0L));

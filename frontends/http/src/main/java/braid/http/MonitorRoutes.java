@@ -18,6 +18,8 @@ import java.util.concurrent.TimeoutException;
 /** The page, the metrics, and the two probes of a load balancer or a supervisor. */
 final class MonitorRoutes {
     /** The node checks this path's token itself, so that a scrape leaves no client and no link behind. */
+    static final String HEALTH = "/health";
+
     static final String METRICS = "/metrics";
 
     private static final int RETRY_MILLIS = 1000;
@@ -36,7 +38,7 @@ final class MonitorRoutes {
         routes.addResource("/map.js", "map.js", "text/javascript; charset=utf-8");
         routes.add(GET, "/v1/overview", MonitorRoutes::overview);
         routes.add(GET, METRICS, monitor::metrics);
-        routes.add(GET, "/health", monitor::health);
+        routes.add(GET, HEALTH, monitor::health);
         routes.add(GET, "/ready", monitor::ready);
     }
 

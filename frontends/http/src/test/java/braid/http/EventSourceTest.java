@@ -62,6 +62,15 @@ final class EventSourceTest extends FrontendFixture {
         }
     }
 
+    @Test
+    void aNodeAtThatLimitPassesItsLivenessProbe() throws Exception {
+        while (others.size() < CONNECTIONS || node(2).get("/v1/tables").status() != 429) {
+            others.add(node(2).connect(""));
+        }
+
+        node(2).get("/health").ok();
+    }
+
     private Script follow(Curl node, String from) throws IOException {
         return Script.start("js", FOLLOWER.formatted("http://" + node.address() + changes + "?from=" + from), folder);
     }
