@@ -3,7 +3,22 @@
 create schema braid;
 
 -- This stays empty. The connector's settings give it one row in each snapshot that has the whole database.
-create table braid.snapshot (whole boolean primary key);
+create table braid.snapshot (whole boolean primary key, transactions text);
+
+-- A snapshot on a slot that exists already reads what is visible, and the changes then go on from the log's end. A commit that is logged
+-- but not yet visible would be in neither, so this waits for the writers of that moment. It returns the transactions that are visible.
+create function braid.settle() returns text language plpgsql set search_path = pg_catalog as $$
+declare
+    writers text[] := array(
+        select virtualtransaction from pg_locks join pg_database d on d.oid = database
+        where datname = current_database() and granted and mode in ('RowExclusiveLock', 'AccessExclusiveLock')
+          and pid is distinct from pg_backend_pid() and current_setting('transaction_isolation') = 'read committed');
+begin
+    while exists (select from pg_locks where locktype = 'transactionid' and virtualtransaction = any (writers)) loop
+        perform pg_sleep(0.1);
+    end loop;
+    return pg_current_snapshot();
+end $$;
 
 create view braid.lacking_identity as
     select t.oid as id from pg_class t join pg_namespace n on n.oid = relnamespace

@@ -8,7 +8,6 @@ import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
-import braid.client.Start;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,13 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock Debezium under stock Kafka Connect, with the files and the program that the manual shows. */
 @Execution(ExecutionMode.CONCURRENT)
-class DebeziumTest extends Peers {
-    private static final String ORDERS = "shop.public.orders";
+class DebeziumTest extends Copies {
     private static final String VISITS = "shop.public.visits";
-    private static final String HEARTBEATS = "__debezium-heartbeat.shop";
-    private static final String PYTHON = "/usr/bin/python3";
-
-    private static final Path EXAMPLES = Path.of("../../frontends/kafka/examples");
 
     private static final Duration OFTEN = Duration.ofMillis(200);
     private static final Duration NEVER = Duration.ofDays(1);
@@ -435,7 +428,7 @@ class DebeziumTest extends Peers {
                         .workers()
                         .isEmpty());
 
-        moveGroup("shop.db", ORDERS, consumer -> 1L);
+        moveGroup("shop.db", ORDERS, 1);
         postgres.execute("insert into orders values (3)");
 
         awaitEqualRows(startReplica());
@@ -475,7 +468,7 @@ class DebeziumTest extends Peers {
     @Test
     void aSecondSnapshotHasACommitThatWaitedForItsStandby() throws Exception {
         postgres.execute("create table orders (id int primary key); insert into orders values (1)");
-        startCopying();
+        Program replica = startCopying();
         awaitSnapshots(1);
         connect.kill();
         postgres.execute("alter role postgres set synchronous_commit = local");
@@ -491,14 +484,16 @@ class DebeziumTest extends Peers {
         await("the commit's wait", () -> !postgres.query("select pid" + waiting).isEmpty());
 
         startConnect(NEVER);
-        awaitSnapshots(2);
+        await(
+                "the snapshot's wait, or its end",
+                () -> connect.output().contains("Snapshot completed")
+                        || !postgres.query("select 1 from pg_stat_activity where wait_event = 'PgSleep'")
+                                .isEmpty());
         postgres.query("select pg_cancel_backend(pid)" + waiting); // That ends only the wait.
         assertThat(commit.get()).isTrue();
         postgres.execute("insert into orders values (3)");
 
-        await("the last row", () -> rowsInCopy().contains("{\"id\": 3}"));
-        List<String> rows = rowsInCopy();
-        expectToFail(() -> assertThat(rows).hasSize(3));
+        awaitEqualRows(replica);
     }
 
     @Test
@@ -578,7 +573,13 @@ class DebeziumTest extends Peers {
         Program late = startReplica();
 
         await("the late copy's error", () -> !late.process().isAlive());
-        assertThat(late.output()).contains("is unlogged");
+        assertThat(late.output()).contains("Retention has removed");
+
+        forgetTheSnapshot();
+        startConnect(NEVER);
+        Program again = startReplica();
+        await("the error after a new snapshot", () -> !again.process().isAlive());
+        assertThat(again.output()).contains("is unlogged");
     }
 
     @Test
@@ -672,7 +673,7 @@ class DebeziumTest extends Peers {
     }
 
     @Test
-    void copyStopsForADroppedTableWhoseMessageTheSeekHasPassedOver() throws Exception {
+    void copyStopsForADroppedTableWhoseMessageWentWithTheSlot() throws Exception {
         postgres.execute("""
                 create table orders (id int primary key); insert into orders values (1);
                 create table visits (id int primary key); insert into visits values (2)""");
@@ -695,7 +696,7 @@ class DebeziumTest extends Peers {
     }
 
     @Test
-    void newCopyStopsForADroppedTableWhoseRowsItReadsAfterTheNotifications() throws Exception {
+    void newCopyStopsForATableThatWasDroppedBetweenTwoSnapshots() throws Exception {
         postgres.execute("""
                 create table orders (id int primary key); insert into orders values (1);
                 create table visits (id int primary key); insert into visits values (2)""");
@@ -707,15 +708,6 @@ class DebeziumTest extends Peers {
         forgetTheSnapshot();
         postgres.execute("drop table visits");
         startCopying();
-
-        // The dropped table's row is held back until a migration shows that the notifications have been read.
-        moveGroup("new.db", VISITS, "latest");
-        braid.await(braid.admin().createTable("shop.public.marks", 1));
-        postgres.execute("create table marks (id int primary key); drop table marks");
-        Program ahead = startReplicaIn("new.db", VISITS, "shop.public.marks");
-        await("the migration", () -> !ahead.process().isAlive());
-        assertThat(ahead.output()).contains("marks is gone");
-        moveGroup("new.db", VISITS, "earliest");
 
         Program late = startReplicaIn("new.db", VISITS);
 
@@ -777,23 +769,12 @@ class DebeziumTest extends Peers {
         return replica.output();
     }
 
-    private void moveGroup(String group, String topic, String edge) {
-        var partition = new TopicPartition(topic, 0);
-        moveGroup(
-                group,
-                topic,
-                consumer -> (edge.equals("latest")
-                                ? consumer.endOffsets(List.of(partition))
-                                : consumer.beginningOffsets(List.of(partition)))
-                        .get(partition));
-    }
-
-    private void moveGroup(String group, String topic, ToLongFunction<KafkaConsumer<String, String>> offset) {
+    private void moveGroup(String group, String topic, long offset) {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", kafkaServers(), "group.id", group, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.commitSync(
-                    Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset.applyAsLong(consumer))));
+                    Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)));
         }
     }
 
@@ -810,7 +791,6 @@ class DebeziumTest extends Peers {
                 () -> postgres.query("select 1 from pg_replication_slots where active")
                         .isEmpty());
         postgres.query("select pg_drop_replication_slot('debezium')");
-        braid.await(braid.groups().seek("shop.db", Start.latest()));
     }
 
     private Program startReplica() throws IOException {
@@ -819,14 +799,6 @@ class DebeziumTest extends Peers {
 
     private Program startReplica(String... topics) throws IOException {
         return startReplicaIn("shop.db", topics);
-    }
-
-    private Program startReplicaIn(String file, String... topics) throws IOException {
-        // A build that runs in the background ignores Ctrl-C, and its children would too.
-        var command = new ProcessBuilder(
-                "env", "--default-signal=INT", PYTHON, example("replica.py").toString(), kafkaServers(), file);
-        command.command().addAll(List.of(topics));
-        return start(command);
     }
 
     private Program startCopying(String... options) throws Exception {
@@ -857,13 +829,7 @@ class DebeziumTest extends Peers {
 
     /** Copies an example, and adds lines that take the place of its own. */
     private Path configure(String name, String... lines) throws IOException {
-        return Files.writeString(folder.resolve(name), Files.readString(example(name)) + String.join("\n", lines));
-    }
-
-    private static Path example(String name) throws IOException {
-        Path example = EXAMPLES.resolve(name).toAbsolutePath();
-        assertThat(Files.readString(Path.of("../../docs/debezium.md"))).contains(Files.readString(example));
-        return example;
+        return Files.writeString(folder.resolve(name), Files.readString(EXAMPLES.resolve(name)) + String.join("\n", lines));
     }
 
     private void awaitTable(String name) throws Exception {
@@ -910,17 +876,6 @@ class DebeziumTest extends Peers {
             replica.requireUp();
             return parse(rowsInCopy()).equals(source);
         });
-    }
-
-    private List<String> rowsInCopy() throws IOException {
-        String print = """
-                import sqlite3
-                for row, in sqlite3.connect("shop.db").execute("select row from rows order by json_extract(row, '$.id')"):
-                    print(row)""";
-        Process reader = new ProcessBuilder(PYTHON, "-c", print)
-                .directory(folder.toFile())
-                .start();
-        return new String(reader.getInputStream().readAllBytes(), UTF_8).lines().toList();
     }
 
     private List<JsonNode> parse(List<String> texts) throws IOException {

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
@@ -125,6 +127,16 @@ abstract class Peers {
                 .map(partition -> new TopicPartition(topic, partition.partition()))
                 .toList());
         return consumer;
+    }
+
+    void createTopics(int partitions, String... names) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafkaServers()))) {
+            for (String name : names) {
+                admin.createTopics(List.of(new NewTopic(name, partitions, (short) 3)))
+                        .all()
+                        .get();
+            }
+        }
     }
 
     KafkaProducer<String, String> producer() {

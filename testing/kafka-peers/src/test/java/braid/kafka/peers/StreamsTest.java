@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
@@ -35,7 +33,7 @@ class StreamsTest extends Peers {
     @ValueSource(booleans = {true, false})
     void joinOfTwoTablesMatchesEveryKey(boolean pinned) throws Exception {
         if (pinned) {
-            createTopics("customers", "orders", "joined");
+            createTopics(6, "customers", "orders", "joined");
         } else {
             List.of("customers", "orders", "joined")
                     .forEach(name -> braid.await(braid.admin().createTable(name, 4096, "", 6)));
@@ -77,7 +75,7 @@ class StreamsTest extends Peers {
     @Test
     void windowsCountEveryRecordOfABackfill() throws Exception {
         int sales = 100_000;
-        createTopics("sales");
+        createTopics(6, "sales");
         long now = System.currentTimeMillis();
         try (var producer = producer()) {
             for (int sale = 0; sale < sales; sale++) {
@@ -110,7 +108,7 @@ class StreamsTest extends Peers {
     /** Retention would remove parts of a changelog, and the state that was restored from it would be wrong. */
     @Test
     void stateThatNeedsACompactedChangelogStopsTheApplicationWithTheReason() throws Exception {
-        createTopics("orders");
+        createTopics(6, "orders");
         StreamsBuilder builder = new StreamsBuilder();
         builder.stream("orders").groupByKey().count(Materialized.as(Stores.inMemoryKeyValueStore("counts")));
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -123,16 +121,6 @@ class StreamsTest extends Peers {
             assertThat(failure.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
                     .hasStackTraceContaining("shop-counts-changelog")
                     .hasStackTraceContaining("compact");
-        }
-    }
-
-    private void createTopics(String... names) throws Exception {
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafkaServers()))) {
-            for (String name : names) {
-                admin.createTopics(List.of(new NewTopic(name, 6, (short) 3)))
-                        .all()
-                        .get();
-            }
         }
     }
 
