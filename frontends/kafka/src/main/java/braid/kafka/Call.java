@@ -82,6 +82,11 @@ record Call<Q>(Broker broker, KafkaConnection connection, Head head, Q request) 
         return connection.software.equals("librdkafka") || connection.software.startsWith("confluent-kafka-");
     }
 
+    /** Whether this is one of the clients with which MirrorMaker copies topics. It adds their role to their ids. */
+    boolean isFromMirrorMaker() {
+        return head.clientId().contains("|replication-");
+    }
+
     short version() {
         return head.version();
     }

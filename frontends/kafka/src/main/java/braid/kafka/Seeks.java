@@ -71,7 +71,7 @@ final class Seeks {
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, reader)
                 .thenCompose(edge -> {
                     if (which == EARLIEST_TIMESTAMP && edge.changes() > 0) {
-                        MirrorProgress.requireNoneIn(feed.name());
+                        StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
                     if (edge.stranded() > 0) {
                         call.complain("cannot read %s-%d from its beginning: %s"

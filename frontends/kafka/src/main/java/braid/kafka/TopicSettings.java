@@ -47,9 +47,9 @@ final class TopicSettings {
             "segment.jitter.ms",
             "segment.ms");
 
-    /** MirrorMaker has its own topics compacted, but writes anew what it misses in them, bar its {@link MirrorProgress}. */
+    /** MirrorMaker has its own topics compacted, but writes anew what it misses in them, bar its {@link StateInTopics progress}. */
     private static final Pattern MIRROR_MAKERS = Pattern.compile(
-            "mm2-(configs|offsets|offset-syncs|status)\\..+\\.internal|.+\\.checkpoints\\.internal|(.+\\.)?heartbeats");
+            "mm2-(configs|offsets|offset-syncs|status)\\..+\\.internal|.+\\.checkpoints\\.internal|heartbeats");
 
     /** Kafka Streams has these kept for ever, but needs a record only until it has read it, and is told if it is late. */
     private static final Pattern REPARTITIONS =
@@ -93,8 +93,9 @@ final class TopicSettings {
     }
 
     /** Returns why a new topic cannot have this setting, if it cannot. */
-    Optional<String> refusalOf(String topic, String name, @Nullable String value) {
-        if (WITHOUT_EFFECT.contains(name) || (value != null && accepts(topic, name, value.strip()))) {
+    Optional<String> refusalOf(String topic, String name, @Nullable String value, boolean byMirrorMaker) {
+        boolean copiesHeartbeats = byMirrorMaker && name.equals(CLEANUP) && topic.endsWith(".heartbeats");
+        if (copiesHeartbeats || WITHOUT_EFFECT.contains(name) || (value != null && accepts(topic, name, value.strip()))) {
             return Optional.empty();
         }
         String why = switch (name) {

@@ -184,6 +184,7 @@ class ProducedRecordsTest extends ClusterFixture {
     @CsvSource({
         "app-counts-changelog, cleanup.policy, compact",
         "connect-offsets, cleanup.policy, compact",
+        "devices.heartbeats, cleanup.policy, compact",
         "endless, retention.ms, -1",
         "brief, retention.ms, 1000",
         "appended, message.timestamp.type, LogAppendTime",

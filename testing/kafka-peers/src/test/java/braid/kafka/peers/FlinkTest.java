@@ -28,6 +28,9 @@ class FlinkTest extends Peers {
     /** The job runs in this JVM, and its functions are copied, so this is how they reach the test. */
     private static final Queue<Integer> SEEN = new ConcurrentLinkedQueue<>();
 
+    /** The manual's start. */
+    private OffsetsInitializer start = OffsetsInitializer.offsets(Map.of());
+
     private static final class Note implements MapFunction<String, String> {
         @Override
         public String map(String value) {
@@ -43,6 +46,7 @@ class FlinkTest extends Peers {
 
     @Test
     void sourceReadsAFeedAndANewJobResumesFromItsCheckpoint() throws Exception {
+        start = OffsetsInitializer.earliest(); // Without its checkpoint, the job would start from the beginning.
         braid.await(braid.admin().createTable("orders", 200));
         braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
         write(0, 1000);
@@ -81,6 +85,19 @@ class FlinkTest extends Peers {
 
     @Test
     void aJobThatResumesSkipsNothingInAPartitionThatWasEmpty() throws Exception {
+        assertThat(resumeAfterAnEmptyPartitionHasLostARecord()).hasStackTraceContaining("TopicAuthorizationException");
+        assertThat(SEEN).doesNotContain(51);
+    }
+
+    @Test
+    void norDoesOneWithTheDefaultStart() throws Exception {
+        start = OffsetsInitializer.earliest();
+        Throwable failure = resumeAfterAnEmptyPartitionHasLostARecord();
+        expectToFail(() -> assertThat(failure).isNotNull());
+    }
+
+    /** Returns the job's failure, or null if it reads on. */
+    private Throwable resumeAfterAnEmptyPartitionHasLostARecord() throws Exception {
         braid.await(braid.admin().createTable("orders", 200));
         braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
         write(0, 1);
@@ -99,15 +116,16 @@ class FlinkTest extends Peers {
 
         JobClient second = start(Configuration.fromMap(
                 Map.of("execution.state-recovery.path", lastCheckpoint(), "restart-strategy.type", "none")));
-        var ended = second.getJobExecutionResult().exceptionally(failed -> null);
+        var ended = second.getJobExecutionResult().handle((result, failed) -> failed);
         await("the later change, or an error", () -> SEEN.contains(51) || ended.isDone());
-        var unused = second.cancel();
-        ended.get();
-
-        expectToFail(() -> assertThat(List.copyOf(SEEN)).isNotEqualTo(List.of(0, 51)));
+        Throwable failure = ended.getNow(null);
+        if (failure == null) {
+            second.cancel().get();
+            ended.get();
+        }
+        return failure;
     }
 
-    /** Without a checkpoint, the job would start from the beginning. */
     private JobClient start(Configuration settings) throws Exception {
         settings.setString("execution.checkpointing.interval", "200 ms");
         settings.setString(
@@ -122,7 +140,7 @@ class FlinkTest extends Peers {
                 .setBootstrapServers(kafkaServers())
                 .setTopics("changes")
                 .setGroupId("flink")
-                .setStartingOffsets(OffsetsInitializer.earliest())
+                .setStartingOffsets(start)
                 .setValueOnlyDeserializer(new SimpleStringSchema())
                 .build();
         flink.fromSource(source, WatermarkStrategy.noWatermarks(), "changes")

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -16,6 +16,8 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 import org.apache.kafka.streams.kstream.KTable;
 import org.apache.kafka.streams.kstream.Materialized;
@@ -57,7 +59,7 @@ class StreamsTest extends Peers {
                 .toStream()
                 .to("joined");
         List<ConsumerRecord<String, String>> results = new ArrayList<>();
-        try (KafkaStreams streams = streams(builder);
+        try (KafkaStreams streams = streams(builder.build());
                 var consumer = consumerOf(kafkaServers(), "joined")) {
             streams.start();
             await("a result for each input", () -> {
@@ -97,7 +99,7 @@ class StreamsTest extends Peers {
                 .toStream()
                 .foreach((window, count) -> counted.incrementAndGet());
 
-        try (KafkaStreams streams = streams(builder)) {
+        try (KafkaStreams streams = streams(builder.build())) {
             streams.start();
             await("every sale to be read", () -> read.get() >= sales);
         }
@@ -111,16 +113,45 @@ class StreamsTest extends Peers {
         createTopics(6, "orders");
         StreamsBuilder builder = new StreamsBuilder();
         builder.stream("orders").groupByKey().count(Materialized.as(Stores.inMemoryKeyValueStore("counts")));
+        assertThat(failureOf(builder))
+                .hasStackTraceContaining("shop-counts-changelog")
+                .hasStackTraceContaining("compact");
+    }
+
+    /** A global table has no changelog, and nor has one that is optimized to use its source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableIsNotRestoredFromATopicThatHasLostRows(boolean global) throws Exception {
+        createTopics(1, "customers");
+        try (var producer = producer()) {
+            producer.send(new ProducerRecord<>("customers", "k", "name")).get();
+        }
+        expireEverything();
+        StreamsBuilder builder = new StreamsBuilder();
+        if (global) {
+            builder.globalTable("customers", Materialized.as(Stores.inMemoryKeyValueStore("customers")));
+        } else {
+            builder.table("customers", Materialized.as(Stores.inMemoryKeyValueStore("customers")));
+        }
+
+        assertThat(failureOf(builder)).hasStackTraceContaining("Not authorized to access topics: [customers]");
+    }
+
+    /** Returns what stops an optimized application, or null if it gets to run. */
+    private Throwable failureOf(StreamsBuilder builder) throws Exception {
+        Properties optimized = new Properties();
+        optimized.setProperty("topology.optimization", "all");
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
-        try (KafkaStreams streams = streams(builder)) {
+        try (KafkaStreams streams = streams(builder.build(optimized))) {
             streams.setUncaughtExceptionHandler(thrown -> {
                 failure.complete(thrown);
                 return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
             });
             streams.start();
-            assertThat(failure.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
-                    .hasStackTraceContaining("shop-counts-changelog")
-                    .hasStackTraceContaining("compact");
+            await("its start or its failure", () -> failure.isDone() || streams.state() == KafkaStreams.State.RUNNING);
+            return failure.getNow(null);
+        } catch (StreamsException atTheStart) {
+            return atTheStart;
         }
     }
 
@@ -132,9 +163,9 @@ class StreamsTest extends Peers {
                         .withCachingDisabled());
     }
 
-    private KafkaStreams streams(StreamsBuilder builder) {
+    private KafkaStreams streams(Topology topology) {
         return new KafkaStreams(
-                builder.build(),
+                topology,
                 new StreamsConfig(Map.of(
                         "application.id",
                         "shop",
