@@ -79,7 +79,7 @@ def apply(topic, key, event, headers, whole):
         if whole.rows is None:
             raise CannotCopy(is_gone(topic))
         return
-    if whole.is_in_doubt(run, event["ts_ms"]):
+    if lsn and whole.is_in_doubt(run, event["ts_ms"]):
         return give_up(topic, has_gone_back(topic))
     # The connector takes its own snapshot at the start of a run, before any commit. Any other was asked for by a signal.
     signalled = op == "r" and (lsn is None or last_commit or (run == last_run and lsn != snapshot))
@@ -115,9 +115,9 @@ def apply(topic, key, event, headers, whole):
             raise CannotCopy(f"{topic} had the key and columns {columns}, and now has {shape}. Take a new snapshot.")
         if op == "r" and one("select 1 from rows where topic = ? and key = ? and row <> ?", topic, key, row):
             raise CannotCopy(has_two_rows(topic, key))
-        older = one("select lsn from rows where topic = ? and key = ? and lsn < ?", topic, key, lsn)
+        older = one("select lsn, row from rows where topic = ? and key = ? and lsn < ?", topic, key, lsn)
         if op == "c" and older:
-            if older[0] != snapshot or "__debezium.oldkey" in headers:
+            if older[0] != snapshot or older[1] != row and ("__debezium.oldkey" in headers or None in json.loads(key).values()):
                 raise CannotCopy(has_two_rows(topic, key))
             # A snapshot may have a row whose insert follows it. Only a delete in this transaction shows that there were two.
             db.execute("replace into doubled values (?, ?, ?)", (topic, key, txid))
@@ -191,7 +191,7 @@ def note(prefix, notice, headers, offset):
     for start, started, scans, mark in db.execute("select offset, started, scans, mark from under_way where prefix = ?", (prefix,)).fetchall():
         if notice["type"] == "TABLE_SCAN_COMPLETED":
             scan = notice["additional_data"]
-            scans = {**json.loads(scans), topic_of(prefix, scan["scanned_collection"]): int(scan["total_rows_scanned"])}
+            scans = {**json.loads(scans), topic_of(prefix, scan["scanned_collection"]): int(scan.get("total_rows_scanned", -1))}
             db.execute("update under_way set scans = ? where prefix = ?", (json.dumps(scans), prefix))
         elif notice["type"] in ("COMPLETED", "SKIPPED") or notice["type"] == "ABORTED" and not mark:
             db.execute("delete from under_way where prefix = ?", (prefix,))

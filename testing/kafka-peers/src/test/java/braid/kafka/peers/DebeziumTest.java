@@ -496,6 +496,32 @@ class DebeziumTest extends Copies {
         awaitEqualRows(replica);
     }
 
+    /** A transform that fails puts the stop where an orderly one may fall by chance. */
+    @Test
+    void aStopOfConnectWithinOneChangeLosesNoTombstone() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders values (1)");
+        startConnect(OFTEN, """
+                transforms=migrations,stop
+                transforms.stop.type=org.apache.kafka.connect.transforms.ExtractField$Key
+                transforms.stop.field=absent
+                transforms.stop.predicate=tombstone
+                predicates=tombstone
+                predicates.tombstone.type=org.apache.kafka.connect.transforms.predicates.RecordIsTombstone""");
+        awaitSnapshots(1);
+        Program replica = startReplica();
+        postgres.execute("insert into orders values (2); update orders set id = 3 where id = 1");
+        await("the task's end", () -> connect.output().contains("Task is being killed"));
+        connect.kill();
+
+        startConnect(NEVER);
+        postgres.execute("insert into orders values (4)");
+
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("between its delete and its insert");
+        readUntil(braid.reader(ReadOptions.feed(ORDERS)), "1 d", "4 c");
+        expectToFail(() -> assertThat(events).contains("1 deleted"));
+    }
+
     @Test
     void copyRefusesATableOfSeveralPartitions() throws Exception {
         postgres.execute("create table orders (id int primary key); insert into orders select generate_series(1, 20)");

@@ -227,6 +227,51 @@ class MirrorMakerTest extends Peers {
         return Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[2 * block - 1];
     }
 
+    @Test
+    void fromBraidItFailsAtAnExpiredOffsetUntilThatIsDeleted() throws Exception {
+        String kafka = startKafka();
+        braid.await(braid.admin().createTable("orders", 1));
+        write(0, 1);
+        Program mirror = startMirror(kafka, "braid->kafka");
+        awaitTopic(kafka, "braid.orders");
+        read(kafka, "braid.orders", 1);
+        stop(mirror);
+        write(1, 2);
+        expireEverything();
+        write(2, 3);
+
+        assertThat(failureOf(startMirror(kafka, "braid->kafka"))).contains("Unexpected error code 99", "orders-0");
+
+        String key = "[\"MirrorSourceConnector\",{\"cluster\":\"braid\",\"partition\":0,\"topic\":\"orders\"}]";
+        assertThat(Files.readString(MANUAL)).contains(key);
+        try (var producer = producerOf(kafka)) {
+            producer.send(new ProducerRecord<>("mm2-offsets.braid.internal", key, null)).get();
+        }
+        startMirror(kafka, "braid->kafka");
+        assertThat(read(kafka, "braid.orders", 2).get(1)).contains("k2 v2");
+    }
+
+    @Test
+    void intoBraidItFailsAtAPartitionThatTheTableLacks() throws Exception {
+        String kafka = startKafka("num.partitions = 2");
+        createTopics(1, "kafka.orders");
+        try (var producer = producerOf(kafka)) {
+            producer.send(new ProducerRecord<>("orders", 1, "key", "value")).get();
+        }
+        String limit = "braid.producer.max.block.ms = ";
+        assertThat(Files.readString(MANUAL)).contains(limit);
+
+        assertThat(failureOf(startMirror(kafka, "kafka->braid", limit + 10_000)))
+                .contains("Partition 1 of topic kafka.orders with partition count 1");
+    }
+
+    /** Waits for its task to fail, stops it, and returns its log. */
+    private String failureOf(Program mirror) throws Exception {
+        await("the task's failure", () -> mirror.output().contains("Task is being killed"));
+        stop(mirror);
+        return mirror.output();
+    }
+
     /** Only the manual's lines differ from the defaults, and the replication factors, since the broker is alone. */
     private Program startMirror(String kafka, String flow, String... lines) throws IOException {
         String manual = settingsInManual(1);

@@ -1,0 +1,11 @@
+# The Debezium copy skipped records after a power cut
+
+**Found by** a tester: 101 of 151 rows, with no error. An older or deleted file did the same.
+
+**Cause.** SQLite rolled its last batch back, but the copy resumed from its group.
+
+**Fix.** [The file alone](../debezium-copy-position.md) has the position. The copy reads its last record again, and compares the time, to notice another cluster.
+
+**Cost.** A file of an earlier program is refused, since it does not say where it is.
+
+**Test.** `ReplicaTest.anOlderOrDeletedFileGetsWhatItLacks`.
