@@ -263,11 +263,18 @@ def give_up(topic, why):
     return True
 
 
+def stop_with_the_group(topic, seconds):
+    """After a loss Braid holds back the fetches of a stopped group, and gives the error only to a request for its offsets."""
+    try:
+        error = asker.committed([TopicPartition(topic, 0)], seconds)[0].error
+    except KafkaException as failure:
+        error = failure.args[0]
+    if error and error.code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
+        sys.exit(f"The group {file} has no right on {topic}, or a restore or a recovery has stopped it. Then run: braid group resume {file}")
+
+
 def give_up_position(topic):
-    # Braid's error for a lost offset is also that for a missing right and for a stopped group. Those raise it again here.
-    for each in asker.committed([TopicPartition(topic, 0)]):
-        if each.error:
-            raise KafkaException(each.error)
+    stop_with_the_group(topic, 30)
     return give_up(topic, (f"The copy's place in {topic} is gone, by retention, a restore or a recovery." if position_in(topic)[0]
                            else f"Retention has removed the first records of {topic}.") + " Take a new snapshot.")
 
@@ -312,7 +319,8 @@ def follow(consumer, unchecked):
     """Applies records from the file's positions, until a snapshot or a loss means that the topics must be opened anew."""
     starts = {topic: position_in(topic)[0] - (topic in unchecked) for topic in followed}
     consumer.assign([TopicPartition(topic, 0, start) for topic, start in starts.items()])
-    unheard, held, paused, waits, looked = set(followed), {}, set(), {}, time.monotonic()
+    unheard, held, paused, waits = set(followed), {}, set(), {}
+    looked = asked = time.monotonic()
     while True:
         messages = consumer.consume(1000, 0.2)
         with db:
@@ -351,6 +359,9 @@ def follow(consumer, unchecked):
                     return
         if messages:
             consumer.commit(offsets=[TopicPartition(topic, 0, position_in(topic)[0]) for topic in followed])
+        if time.monotonic() > asked + 10:
+            stop_with_the_group(topics[0], 1)
+            asked = time.monotonic()
         if not unheard and time.monotonic() > looked + 1:
             stop_unless_mending(held, waits)
             stop_at_a_last_delete(waits)

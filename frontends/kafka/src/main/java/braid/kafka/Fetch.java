@@ -308,7 +308,8 @@ final class Fetch {
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
-                item.answer.setErrorCode(KafkaErrors.ofFetching(item.refusal, call).code());
+                item.answer.setErrorCode(
+                        KafkaErrors.ofFetching(item.refusal, call).code());
             }
         }
         if (call.isFromLibrdkafka()) {

@@ -46,7 +46,9 @@ final class KafkaErrors {
     /** MirrorMaker only logs an error that its consumer knows, and polls again for ever. An unknown one fails its task. */
     static Errors ofFetching(BraidException why, Call<?> call) {
         Errors error = ofReading(why);
-        return error == Errors.TOPIC_AUTHORIZATION_FAILED && why.code() != ErrorCode.FORBIDDEN && call.isFromMirrorMaker()
+        return error == Errors.TOPIC_AUTHORIZATION_FAILED
+                        && why.code() != ErrorCode.FORBIDDEN
+                        && call.isFromMirrorMaker()
                 ? Errors.POSITION_OUT_OF_RANGE
                 : error;
     }

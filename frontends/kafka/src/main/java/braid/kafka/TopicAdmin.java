@@ -88,7 +88,8 @@ final class TopicAdmin {
                     .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
         }
         for (CreatableTopicConfig setting : topic.configs()) {
-            Optional<String> refusal = settings.refusalOf(topic.name(), setting.name(), setting.value(), call.isFromMirrorMaker());
+            Optional<String> refusal =
+                    settings.refusalOf(topic.name(), setting.name(), setting.value(), call.isFromMirrorMaker());
             if (refusal.isPresent()) {
                 return completedFuture(
                         result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(refusal.get()));

@@ -95,7 +95,9 @@ final class TopicSettings {
     /** Returns why a new topic cannot have this setting, if it cannot. */
     Optional<String> refusalOf(String topic, String name, @Nullable String value, boolean byMirrorMaker) {
         boolean copiesHeartbeats = byMirrorMaker && name.equals(CLEANUP) && topic.endsWith(".heartbeats");
-        if (copiesHeartbeats || WITHOUT_EFFECT.contains(name) || (value != null && accepts(topic, name, value.strip()))) {
+        if (copiesHeartbeats
+                || WITHOUT_EFFECT.contains(name)
+                || (value != null && accepts(topic, name, value.strip()))) {
             return Optional.empty();
         }
         String why = switch (name) {

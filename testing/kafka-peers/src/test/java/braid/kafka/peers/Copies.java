@@ -17,7 +17,12 @@ abstract class Copies extends Peers {
     Program startReplicaIn(String file, String... topics) throws IOException {
         // A build that runs in the background ignores Ctrl-C, and its children would too.
         var command = new ProcessBuilder(
-                "env", "--default-signal=INT", PYTHON, EXAMPLES.resolve("replica.py").toString(), kafkaServers(), file);
+                "env",
+                "--default-signal=INT",
+                PYTHON,
+                EXAMPLES.resolve("replica.py").toString(),
+                kafkaServers(),
+                file);
         command.command().addAll(List.of(topics));
         return start(command);
     }

@@ -1,6 +1,5 @@
 package braid.kafka.peers;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -799,8 +798,7 @@ class DebeziumTest extends Copies {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", kafkaServers(), "group.id", group, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            consumer.commitSync(
-                    Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)));
+            consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)));
         }
     }
 
@@ -855,7 +853,8 @@ class DebeziumTest extends Copies {
 
     /** Copies an example, and adds lines that take the place of its own. */
     private Path configure(String name, String... lines) throws IOException {
-        return Files.writeString(folder.resolve(name), Files.readString(EXAMPLES.resolve(name)) + String.join("\n", lines));
+        return Files.writeString(
+                folder.resolve(name), Files.readString(EXAMPLES.resolve(name)) + String.join("\n", lines));
     }
 
     private void awaitTable(String name) throws Exception {

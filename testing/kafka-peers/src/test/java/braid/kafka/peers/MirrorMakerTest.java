@@ -245,7 +245,8 @@ class MirrorMakerTest extends Peers {
         String key = "[\"MirrorSourceConnector\",{\"cluster\":\"braid\",\"partition\":0,\"topic\":\"orders\"}]";
         assertThat(Files.readString(MANUAL)).contains(key);
         try (var producer = producerOf(kafka)) {
-            producer.send(new ProducerRecord<>("mm2-offsets.braid.internal", key, null)).get();
+            producer.send(new ProducerRecord<>("mm2-offsets.braid.internal", key, null))
+                    .get();
         }
         startMirror(kafka, "braid->kafka");
         assertThat(read(kafka, "braid.orders", 2).get(1)).contains("k2 v2");

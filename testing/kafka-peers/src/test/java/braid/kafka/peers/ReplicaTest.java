@@ -44,8 +44,10 @@ class ReplicaTest extends Copies {
         Files.copy(folder.resolve("shop.db"), folder.resolve("backup"));
         insert(2, 12);
         Program replica = copy(1, 2);
-        await("its commit", () -> braid.await(braid.groups().show("shop.db")).streams().stream()
-                .anyMatch(stream -> stream.offset() == 2));
+        await(
+                "its commit",
+                () -> braid.await(braid.groups().show("shop.db")).streams().stream()
+                        .anyMatch(stream -> stream.offset() == 2));
         replica.kill();
 
         Files.copy(folder.resolve("backup"), folder.resolve("shop.db"), REPLACE_EXISTING);
