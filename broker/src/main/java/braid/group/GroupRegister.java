@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.Kind;
 import braid.group.GroupRoom.Weight;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -184,7 +185,7 @@ final class GroupRegister {
             try {
                 GroupRecord edited = queued.edit.apply(draft);
                 int before = bytes;
-                bytes = checkedSizeOf(edited);
+                bytes = checkedSizeOf(edited, draft);
                 draft = edited;
                 if (bytes > before) {
                     growing.add(queued);
@@ -195,7 +196,7 @@ final class GroupRegister {
                 answers.add(() -> queued.result.completeExceptionally(refusal));
             }
         }
-        GroupRecord result = draft;
+        GroupRecord result = draft == null ? null : DroppedEpochs.raise(draft, stored(), shard, key);
         RequestBoundary.run(
                 loop, () -> save(result, tidy.apply(result), limit), stamp -> onOutcome(false, answers), refusal -> {
                     if (refusal.code() == ErrorCode.TOO_LARGE) {
@@ -229,8 +230,10 @@ final class GroupRegister {
         BraidException full = room.refusalOf(before, after, gainsStreams);
         CompletableFuture<Long> saved;
         if (full == null) {
+            List<Put> puts = new ArrayList<>(DroppedEpochs.toKeep(present, tidied, shard, key));
+            puts.add(new Put(key, revision(), value));
             Runnable release = room.reserve(before, after);
-            saved = shard.update(List.of(new Put(key, revision(), value)), limit)
+            saved = shard.update(puts, limit)
                     .whenComplete((stamp, error) -> release.run());
         } else {
             saved = shard.update(List.of()).thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
@@ -311,9 +314,14 @@ final class GroupRegister {
         return GroupRecord.ofKafka(group.owner(), new KafkaGroup(0, members, List.of(), Bytes.EMPTY));
     }
 
-    private static int checkedSizeOf(@Nullable GroupRecord group) {
-        int bytes = group == null ? 0 : Records.encode(GroupRecord.class, group).length();
-        if (bytes > MAX_BYTES) {
+    /** A resize may take a group beyond the limit. Its workers must then still be able to commit and to leave. */
+    private static int checkedSizeOf(@Nullable GroupRecord group, @Nullable GroupRecord before) {
+        if (group == null) {
+            return 0;
+        }
+        int bytes = Records.encode(GroupRecord.class, group).length();
+        if (bytes > MAX_BYTES
+                && (before == null || group.kind() == Kind.KAFKA || group.members().size() > before.members().size())) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE, "A group's members and checkpoints may take 1 MiB. Use several groups.");
         }

@@ -54,7 +54,7 @@ public final class OutgoingSubscriptions {
     }
 
     /**
-     * Opens an outgoing subscription. A client's is ended at once if its token has had its share, and throws if its link has.
+     * Opens an outgoing subscription. A client's is ended at once if its token or its link has had its share.
      * A node's is never refused: it is on behalf of clients that were admitted, and the link also carries replication.
      */
     public void open(OutgoingSubscription outgoing) {
@@ -63,8 +63,10 @@ public final class OutgoingSubscriptions {
         with(outgoing.link(), outgoing.id(), OutgoingSubscription::close);
         boolean toClient = outgoing.link().node() == LinkProtocol.CLIENT;
         if (toClient && outgoingSubscriptions.size() >= MAX_FOR_A_LINK) {
-            throw new BraidException(
-                    ErrorCode.TOO_LARGE, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.");
+            BraidException full = new BraidException(
+                    ErrorCode.OVERLOADED, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.", 1000);
+            outgoing.link().send(new Ended(outgoing.id(), Failure.of(full)));
+            return;
         }
         Runnable giveBack;
         try {

@@ -49,7 +49,7 @@ public final class GroupWorker implements Source {
     static CompletableFuture<GroupWorker> join(LoopGate gate, PageRouter switchboard, GroupOptions options) {
         ReaderOpener opener = new ReaderOpener(gate, switchboard, options.reading);
         return opener.describe(options.choice.streams())
-                .thenCompose(described -> opener.openIntake(described.feed(), List.of())
+                .thenCompose(described -> opener.openIntake(described, List.of())
                         .thenCompose(intake ->
                                 new GroupWorker(gate, switchboard.nodes, options, intake).enter(opener, described)));
     }
@@ -153,7 +153,9 @@ public final class GroupWorker implements Source {
 
     @Override
     public @Nullable BraidException obstacle() {
-        return intake.obstacle();
+        BraidException failure = intake.obstacle();
+        failure = failure != null ? failure : membership.obstacle();
+        return failure != null ? failure : holdings.obstacle(intake.lastStamp);
     }
 
     @Override
@@ -175,6 +177,7 @@ public final class GroupWorker implements Source {
     }
 
     private CompletableFuture<GroupWorker> enter(ReaderOpener opener, Described described) {
+        intake.learnOfNodes();
         return Groups.makingIfNew(
                         membership::join, options.hasStart ? () -> opener.locateGroup(described, options.group) : null)
                 .whenComplete((joined, error) -> {

@@ -164,10 +164,29 @@ final class HeldStreams {
     }
 
     synchronized boolean areDeliveredThrough(long stamp) {
-        return !moreToCome
-                && streamsInGroup >= streamsKnown
-                && granted.values().stream()
-                        .allMatch(holding -> holding.tenure == Tenure.RELEASED || holding.isDeliveredThrough(stamp));
+        return !moreToCome && streamsInGroup >= streamsKnown && areGrantedDeliveredThrough(stamp);
+    }
+
+    /** Returns what other workers must do before this one can read up to a stamp, or null. */
+    synchronized @Nullable BraidException obstacle(long lastStamp) {
+        for (HeldStream holding : open.values()) {
+            if (holding.waitingAt != null) {
+                return new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Stream %s waits at a hand-off, until the group has processed streams %s up to there."
+                                .formatted(holding.grant.stream(), holding.waitingAt.givers()));
+            }
+        }
+        return moreToCome && lastStamp != SubscriptionSet.NEVER && areGrantedDeliveredThrough(lastStamp)
+                ? new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Another worker holds streams that may yet fall to this one, when it lets them go or its session ends.")
+                : null;
+    }
+
+    private boolean areGrantedDeliveredThrough(long stamp) {
+        return granted.values().stream()
+                .allMatch(holding -> holding.tenure == Tenure.RELEASED || holding.isDeliveredThrough(stamp));
     }
 
     private void apply(Grant grant) {

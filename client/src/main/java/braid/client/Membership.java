@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()} and {@link #mayDeliver}. */
+/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}, {@link #obstacle()} and {@link #mayDeliver}. */
 final class Membership {
     private record Commit(List<HeldStream> held, CompletableFuture<Void> result, long deadline) {}
 
@@ -37,6 +37,11 @@ final class Membership {
     private LogEnd logEnd = new LogEnd(Stamps.NONE, Lineage.UNKNOWN_EPOCH);
     /** Only the answer to the latest request leads to another. */
     private long latest;
+
+    /** A refusal of a request up to this one is stale: a later one was answered, or the route has moved on since. */
+    private long staleThrough;
+
+    private volatile @Nullable BraidException obstacle;
 
     private boolean joined;
     private boolean syncIsDue;
@@ -67,6 +72,12 @@ final class Membership {
     /** Returns whether the group cannot yet have given this worker's streams away for silence. */
     boolean hasLease() {
         return loop.nowMicros() < leaseEnd;
+    }
+
+    /** Returns why the coordinator cannot be reached just now, or null. */
+    @Nullable
+    BraidException obstacle() {
+        return obstacle;
     }
 
     /** A batch from after a recovery waits until the coordinator has said that the recovery does not stop the group. */
@@ -182,6 +193,7 @@ final class Membership {
                     if (!joined || sync.member() != member.id()) {
                         return;
                     }
+                    staleThrough = Math.max(staleThrough, number);
                     onSynced(synced, sentAt);
                     joined = purpose != Purpose.LEAVE;
                     settle(covered, synced.committed() ? null : fenced());
@@ -191,7 +203,9 @@ final class Membership {
                     }
                 },
                 refusal -> {
-                    if (number == latest && joined) {
+                    // A refusal can take seconds, so a worker that commits often never gets one for its latest request.
+                    if (number > staleThrough && joined && (number == latest || !leaving)) {
+                        staleThrough = latest;
                         unsafe = refusal.code() == ErrorCode.CURSOR_UNSAFE ? sync : null;
                         onRefused(refusal);
                     }
@@ -199,6 +213,7 @@ final class Membership {
     }
 
     private void onSynced(Synced synced, long sentAt) {
+        obstacle = null;
         if (synced.revision() < revision) {
             return; // Overtaken by a later answer.
         }
@@ -216,6 +231,7 @@ final class Membership {
 
     private void onRefused(BraidException why) {
         if (why.isRetryable()) {
+            obstacle = why;
             long now = loop.nowMicros();
             settle(commits.stream().filter(commit -> commit.deadline < now).toList(), why);
             joined = !leaving || !commits.isEmpty();
@@ -250,6 +266,7 @@ final class Membership {
         }
         Futures.whenDone(loop, join(null), done -> {}, refusal -> {
             if (refusal.isRetryable()) {
+                obstacle = refusal;
                 loop.schedule(refusal.retryAfterMillis() * 1000L, this::rejoin);
             } else if (refusal.code() == ErrorCode.NOT_FOUND) {
                 endWithoutGroup(refusal);

@@ -378,7 +378,7 @@ final class ProducerSession {
                 "",
                 deadlines.next(),
                 batch.tableSum(),
-                acknowledged == 0 ? reached : null);
+                reached);
     }
 
     private InFlight nextBatch() {

@@ -49,7 +49,7 @@ final class ReaderOpener {
      */
     private CompletableFuture<Reader> openAt(Described described, List<Integer> streams, List<Cursor> expired) {
         return cursors(described, streams)
-                .thenCompose(cursors -> openIntake(described.feed(), streams).thenCompose(intake -> {
+                .thenCompose(cursors -> openIntake(described, streams).thenCompose(intake -> {
                     Reader reader = new Reader(intake, cursors);
                     if (!options.start.isEarliest()
                             || options.start.cursors.size() == cursors.size()
@@ -95,11 +95,16 @@ final class ReaderOpener {
                 () -> switchboard.nodes.call(new GetGroupTicket(group), options.via));
     }
 
-    CompletableFuture<SubscriptionSet> openIntake(Feed feed, List<Integer> streams) {
+    CompletableFuture<SubscriptionSet> openIntake(Described described, List<Integer> streams) {
+        Feed feed = described.feed();
         CompletableFuture<Long> lastStamp = options.untilNow
                 ? locate(feed, streams, Edge.LATEST).thenApply(Located::stamp)
                 : completedFuture(SubscriptionSet.NEVER);
-        return lastStamp.thenApply(stamp -> new SubscriptionSet(gate, switchboard, feed, options, stamp));
+        return lastStamp.thenApply(stamp -> {
+            SubscriptionSet intake = new SubscriptionSet(gate, switchboard, feed, options, stamp);
+            intake.scan.setDates(described.dates());
+            return intake;
+        });
     }
 
     /** To follow a whole feed or a partition from a cursor needs no layout, so it need not wait for the catalog's leader. */

@@ -27,7 +27,7 @@ public interface Source extends AutoCloseable {
      */
     void onReady(Runnable callback);
 
-    /** Returns the passing failure that holds a stream up just now, or null. Any thread may call. */
+    /** Returns the passing failure, or the wait for another worker, that holds a stream up just now, or null. Any thread may call. */
     @Nullable
     BraidException obstacle();
 

@@ -89,6 +89,15 @@ final class SubscriptionSet {
         gate.execute(this::place);
     }
 
+    /** Reading teaches a client of other nodes. A worker that is given no stream would know only those that it named. */
+    void learnOfNodes() {
+        if (via.isEmpty()) {
+            Nodes nodes = switchboard.nodes;
+            var unused = nodes.call(new FindRelays(feed.id(), List.of(0), nodes.zone))
+                    .thenAccept(found -> found.relays().forEach(relay -> nodes.learn(relay.addresses())));
+        }
+    }
+
     /** Takes the streams that come on a link to where they are best read now, unless the caller has named the nodes. */
     void leave(Link link) {
         List<Subscription> leaving =

@@ -102,7 +102,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param deadline after which the leader refuses this copy. Only what must be saved however late has none.
      * @param tableSum the sum, over the changes, of their tables' {@linkplain braid.model.Feed#identity() identities}. A table's
      *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
-     * @param follows a point that the shard's log must have. It is null once {@code acknowledged} shows the same.
+     * @param follows a point that the shard's log must have. A count of batches would not do, since a recovery can keep
+     *     another copy of a batch than the one that was acknowledged.
      */
     public record Batch(
             int shard,

@@ -83,6 +83,8 @@ final class WorkerRequest {
     /** Until then the group cannot have given the worker's streams away for its silence. */
     private long leaseEnd = Long.MIN_VALUE;
 
+    private boolean hasParked;
+
     WorkerRequest(Site site, Exchange exchange, String group, WorkerId id) {
         this.site = site;
         this.exchange = exchange;
@@ -209,7 +211,7 @@ final class WorkerRequest {
         List<Report> held = reports(known, grant -> true, Tenure.HELD);
         exchange.after(
                 LISTEN_AFTER_MICROS,
-                () -> exchange.when(sync(Purpose.LISTEN, held), now -> {
+                () -> exchange.when(park(held), now -> {
                     if (epochs(now).equals(epochs(known))
                             && now.grants().stream().noneMatch(Grant::revoked)) {
                         listen(known, onNews);
@@ -217,6 +219,11 @@ final class WorkerRequest {
                         onNews.run();
                     }
                 }));
+    }
+
+    private CompletableFuture<Synced> park(List<Report> held) {
+        hasParked = true;
+        return sync(Purpose.LISTEN, held);
     }
 
     /** It names no revision, since a worker asks before each page. */
@@ -378,6 +385,10 @@ final class WorkerRequest {
         private void send(Answer answer, Collection<ReadPosition> places, boolean finished) throws IOException {
             if (exchange.hasEnded()) {
                 return;
+            }
+            if (hasParked) {
+                // The coordinator counts silence from the start of the last request, and the worker counts on a whole session.
+                var unused = sync(Purpose.LISTEN, List.of());
             }
             Map<Integer, Long> epochs = epochs(synced);
             List<Progress> streams = places.stream()

@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.link.Futures;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -170,11 +171,23 @@ final class WriteRoutes {
                                                         first + index,
                                                         first - 1,
                                                         recoveries);
-                                                return sender.save(errand, part, numbers, PATIENCE_MICROS);
+                                                return sender.save(errand, part, numbers, PATIENCE_MICROS)
+.exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(failure, number - 1)));
                                             }),
                                             site.loop);
                         },
                         site.loop);
+    }
+
+    /** Each shard judges a writer's number alone, and speaks of the numbers of its batches. */
+    private static Throwable ofOneShard(Throwable failure, int number) {
+        if (!(Futures.cause(failure) instanceof BraidException why) || why.isRetryable()) {
+            return failure;
+        }
+        String reason = why.code() == ErrorCode.CONFLICT
+                ? "Number " + number + " was used for other changes, or came after a higher one."
+                : why.getMessage();
+        return new BraidException(why.code(), reason + " Some of this request's changes may be saved.");
     }
 
     private static Authenticator.Way wayOf(Exchange exchange) {

@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.model.Table;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -25,6 +26,7 @@ public final class ChangeLines {
     private final @Nullable String table;
     private final byte[] buffer = new byte[16 << 10];
     private final ByteWriter line = new ByteWriter();
+    private @Nullable Table pinned;
     private int position;
     private int limit;
     private long number;
@@ -63,13 +65,23 @@ public final class ChangeLines {
             while (readLine()) {
                 String text = Json.text(line.view());
                 if (!text.isBlank()) {
-                    return ChangeParser.parse(text, table);
+                    ChangeInput change = ChangeParser.parse(text, table);
+                    if (pinned != null) {
+                        var unused = pinned.partitionOf(change.decode());
+                    }
+                    return change;
                 }
             }
             return null;
         } catch (BraidException bad) {
             throw new BraidException(bad.code(), "Line " + number + ": " + bad.getMessage());
         }
+    }
+
+    /** Makes a line bad if this table has no partition for it. */
+    public ChangeLines placedIn(Table target) {
+        pinned = target.pinned() ? target : null;
+        return this;
     }
 
     private boolean readLine() throws IOException {

@@ -41,6 +41,8 @@ final class WritingTest extends FrontendFixture {
         JsonNode first = curl.post(writer + 1, lines(0, 100)).ok();
         assertThat(node(1).post(writer + 1, lines(0, 100)).ok()).isEqualTo(first);
         node(2).post(writer + 1, lines(100, 200)).isRefusal(409, CONFLICT, "other changes");
+        node(2).post(writer + 1, lines(100, 200)).isRefusal(409, CONFLICT, "Number 1 was");
+        node(2).post(writer + 1, lines(100, 200)).isRefusal(409, CONFLICT, "may be saved");
         node(2).post(writer + 2, lines(100, 200)).ok();
         curl.post(writer + 1, lines(0, 100)).isRefusal(409, CONFLICT, "came after");
         assertThat(saved()).containsExactlyInAnyOrderElementsOf(numbers(0, 200));

@@ -8,15 +8,19 @@ import braid.model.BraidException;
 import braid.model.Words;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
+import java.io.InterruptedIOException;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Saves lines of changes in a table. Each failure says how many of them are saved. */
 final class Loader {
     /** Less than fills the client's buffer, where a write would wait with no timeout. */
-    private static final long WINDOW_BYTES = 16 << 20;
+    private static final int WINDOW_BYTES = 16 << 20;
 
     private static final int OVERHEAD_BYTES = 256;
 
@@ -25,8 +29,11 @@ final class Loader {
     private final BraidClient client;
     private final String table;
     private final Duration patience;
-    private final Queue<Write> inFlight = new ArrayDeque<>();
-    private long weight;
+    private final Semaphore window = new Semaphore(WINDOW_BYTES);
+
+    /** An empty entry follows the last write. */
+    private final BlockingQueue<Optional<Write>> inFlight = new LinkedBlockingQueue<>();
+
     private long saved;
 
     Loader(BraidClient client, String table, Duration patience) {
@@ -35,42 +42,61 @@ final class Loader {
         this.patience = patience;
     }
 
-    /** Returns the number of changes, once all are saved. */
+    /** Returns the number of changes, once all are saved. Another thread reads the lines, so that a silent pipe hides no failure. */
     long load(ChangeLines lines) throws IOException {
-        for (ChangeInput change = next(lines); change != null; change = next(lines)) {
-            Write write = new Write(client.writer().write(table, change.decode()), change.bytes() + OVERHEAD_BYTES);
-            inFlight.add(write);
-            weight += write.weight;
-            drainTo(WINDOW_BYTES);
-        }
-        drainTo(0);
-        return saved;
-    }
-
-    private @Nullable ChangeInput next(ChangeLines lines) throws IOException {
+        FutureTask<Boolean> sending = new FutureTask<>(() -> {
+            send(lines);
+            return true;
+        });
+        Thread sender = new Thread(sending, "put-lines");
+        sender.setDaemon(true);
+        sender.start();
         try {
-            return lines.next();
-        } catch (BraidException bad) {
-            drainTo(0);
-            String progress = saved == 0
-                    ? " Nothing was saved."
-                    : " Saved the " + Words.count(saved, "change") + " before it, and no more.";
-            throw new BraidException(bad.code(), bad.getMessage() + progress);
+            for (Optional<Write> next = inFlight.take(); next.isPresent(); next = inFlight.take()) {
+                await(next.get());
+            }
+            sending.get();
+            return saved;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException unreadable) {
+                throw unreadable;
+            }
+            throw e.getCause() instanceof BraidException bad ? withProgress(bad) : new IllegalStateException(e);
+        } finally {
+            sending.cancel(true);
         }
     }
 
-    /** Also takes the answers that have come, so that a slow pipe hears of a refusal with its next line. */
-    private void drainTo(long bytes) {
-        while (!inFlight.isEmpty() && (weight > bytes || inFlight.peek().result.isDone())) {
-            Write oldest = inFlight.remove();
-            try {
-                WriteCommand.await(oldest.result, patience);
-            } catch (BraidException refusal) {
-                String progress = " Saved the first " + Words.count(saved, "change") + ", and perhaps some later ones.";
-                throw new BraidException(refusal.code(), refusal.getMessage() + progress, refusal.retryAfterMillis());
+    private void send(ChangeLines lines) throws IOException, InterruptedException {
+        try {
+            for (ChangeInput change; (change = lines.next()) != null; ) {
+                int weight = Math.min(WINDOW_BYTES, change.bytes() + OVERHEAD_BYTES);
+                window.acquire(weight);
+                inFlight.add(Optional.of(new Write(client.writer().write(table, change.decode()), weight)));
             }
-            weight -= oldest.weight;
-            saved++;
+        } finally {
+            inFlight.add(Optional.empty());
         }
+    }
+
+    private void await(Write oldest) {
+        try {
+            WriteCommand.await(oldest.result, patience);
+        } catch (BraidException refusal) {
+            String progress = " Saved the first " + Words.count(saved, "change") + ", and perhaps some later ones.";
+            throw new BraidException(refusal.code(), refusal.getMessage() + progress, refusal.retryAfterMillis());
+        }
+        window.release(oldest.weight);
+        saved++;
+    }
+
+    private BraidException withProgress(BraidException badLine) {
+        String progress = saved == 0
+                ? " Nothing was saved."
+                : " Saved the " + Words.count(saved, "change") + " before it, and no more.";
+        return new BraidException(badLine.code(), badLine.getMessage() + progress);
     }
 }

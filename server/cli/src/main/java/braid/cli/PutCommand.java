@@ -1,5 +1,7 @@
 package braid.cli;
 
+import braid.model.Feed;
+import braid.model.Table;
 import braid.client.BraidClient;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
@@ -55,21 +57,23 @@ final class PutCommand extends WriteCommand {
         } else if (source == null || (file != null && key != null) || !headers.isEmpty()) {
             throw invalid("Give either a KEY and a VALUE, with any --header, or only --file. See 'braid put --help'.");
         } else if (source.equals(STANDARD_INPUT)) {
-            load(client, terminal().in());
+            load(client, describe(client), terminal().in());
         } else {
-            try (InputStream in = openChecked(Values.path(source))) {
-                load(client, in);
+            Path path = Values.path(source);
+            if (Files.isDirectory(path) || !Files.isReadable(path)) {
+                throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
+            }
+            Table target = describe(client);
+            try (InputStream in = openChecked(path, target)) {
+                load(client, target, in);
             }
         }
     }
 
-    private InputStream openChecked(Path path) throws IOException {
-        if (Files.isDirectory(path) || !Files.isReadable(path)) {
-            throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
-        }
+    private InputStream openChecked(Path path, Table target) throws IOException {
         if (Files.isRegularFile(path)) {
             try (InputStream in = Files.newInputStream(path)) {
-                ChangeLines lines = linesOf(in);
+                ChangeLines lines = linesOf(in, target);
                 while (lines.next() != null) {}
             } catch (BraidException bad) {
                 throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");
@@ -78,16 +82,20 @@ final class PutCommand extends WriteCommand {
         return Files.newInputStream(path);
     }
 
-    private ChangeLines linesOf(InputStream in) {
-        return new ChangeLines(in, ignoreTable ? null : table);
+    private ChangeLines linesOf(InputStream in, Table target) {
+        return new ChangeLines(in, ignoreTable ? null : table).placedIn(target);
     }
 
-    private void load(BraidClient client, InputStream in) throws IOException {
-        Loader loader = new Loader(client, table, patience());
-        if (!client.await(client.describe(table)).isTable()) {
+    private Table describe(BraidClient client) {
+        Feed feed = client.await(client.describe(table));
+        if (!feed.isTable()) {
             throw invalid("'" + table + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        long saved = loader.load(linesOf(in));
+        return feed.tables().get(0);
+    }
+
+    private void load(BraidClient client, Table target, InputStream in) throws IOException {
+        long saved = new Loader(client, table, patience()).load(linesOf(in, target));
         output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");
     }
 }

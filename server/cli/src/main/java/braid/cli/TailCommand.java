@@ -133,6 +133,10 @@ final class TailCommand extends ClientCommand {
         }
         try (Reader reader = awaitPatiently(
                 client, () -> client.openReader((untilNow ? options.untilNow() : options).from(asOfNow(start))))) {
+            if (!untilNow && startsRetired(client, reader)) {
+                terminal().err().println("Stream " + reader.start().get(0).stream() + " " + endNotice(reader.feed().streams()) + ".");
+                return;
+            }
             StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
             print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
         }
@@ -238,9 +242,9 @@ final class TailCommand extends ClientCommand {
                                     handOff.givers(),
                                     batch.cursor().pastHandOff()));
         }
-        boolean ends = handOff.retired() && !isRevivedAfter(client, batch.cursor());
+        boolean ends = handOff.retired() && !isRevivedAfter(client, batch.cursor().pastHandOff());
         String news = ends
-                ? "ends here: the feed now has " + handOff.streams() + " streams"
+                ? endNotice(handOff.streams())
                 : handOff.retired()
                         ? "is retired here, until a later resize"
                         : handOff.givers().isEmpty()
@@ -251,12 +255,22 @@ final class TailCommand extends ClientCommand {
         return !ends;
     }
 
+    private static String endNotice(int streams) {
+        return "ends here: the feed now has " + streams + " streams";
+    }
+
+    /** A reader that starts after its stream's retirement never comes to that hand-off. */
+    private boolean startsRetired(BraidClient client, Reader reader) {
+        Cursor start = reader.start().get(0);
+        return start.stream() >= reader.feed().streams() && !isRevivedAfter(client, start);
+    }
+
     /** Reads to the present to know, since a node's description of the feed may be old. */
-    private boolean isRevivedAfter(BraidClient client, Cursor retirement) {
+    private boolean isRevivedAfter(BraidClient client, Cursor retired) {
         try (Reader rest = awaitPatiently(
                 client,
                 () -> client.openReader(ReadOptions.feed(feed)
-                        .from(Start.after(retirement.pastHandOff()))
+                        .from(Start.after(retired))
                         .untilNow()))) {
             WaitNotice notice = new WaitNotice(terminal().err());
             while (!rest.isFinished()) {

@@ -1,8 +1,14 @@
 package braid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.PipedOutputStream;
+import java.io.PipedInputStream;
+import java.io.PrintStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import java.nio.file.Path;
@@ -27,6 +33,29 @@ final class PatientPutTest {
             cluster.resume(0);
 
             assertThat(put.get().succeeded()).contains("Saved in orders");
+        }
+    }
+
+    @Test
+    void putTimesOutThoughItsPipeStaysOpen(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1));
+                PipedOutputStream pipe = new PipedOutputStream()) {
+            Shell shell = new Shell(cluster.address(0));
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            ByteArrayOutputStream said = new ByteArrayOutputStream();
+            PrintStream out = new PrintStream(said, true, UTF_8);
+            Terminal terminal = new Terminal(new PipedInputStream(pipe), out, out, Map.of("BRAID_SERVER", cluster.servers()));
+            CompletableFuture<Integer> put = CompletableFuture.supplyAsync(
+                    () -> Braid.run(terminal, "put", "orders", "--file", "-", "--timeout", "5s"));
+            byte[] line = "{\"key\": \"a\", \"value\": \"b\"}\n".getBytes(UTF_8);
+            pipe.write(line);
+            shell.run("tail", "orders", "--from", "earliest", "--limit", 1).succeeded();
+
+            cluster.kill(0);
+            pipe.write(line);
+
+            assertThat(put.get(30, TimeUnit.SECONDS)).isEqualTo(1);
+            assertThat(said.toString(UTF_8)).contains("TIMED_OUT");
         }
     }
 }

@@ -65,6 +65,31 @@ final class SubscriptionLimitTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void aReaderBeyondItsConnectionsLimitWaitsAndFailsNoOther(@TempDir Path folder) {
+        ClusterPlan plan = ClusterPlan.of(1).withJavaOptions(List.of("-Xms224m", "-Xmx1g"));
+        try (LocalCluster cluster = LocalCluster.up(folder, plan);
+                BraidClient client = BraidClient.connect(cluster.servers())) {
+            Feed table = client.await(client.admin().createTable("orders", LIMIT));
+            List<Cursor> starts = IntStream.range(0, LIMIT)
+                    .mapToObj(partition -> new Cursor(table.identity(), View.partition(partition), Position.START, 0))
+                    .toList();
+            Reader first = client.reader(ReadOptions.feed("orders").from(Start.after(starts)));
+            Reader second = client.reader(ReadOptions.feed("orders").from(Start.after(starts)));
+
+            Reader oneMore = client.reader(ReadOptions.feed("orders").from(Start.after(starts.get(0))));
+            while (oneMore.obstacle() == null) {
+                assertThat(oneMore.poll(Duration.ofMillis(100))).isNull();
+            }
+
+            client.await(client.writer().put("orders", "key", "value"));
+            while (first.poll() != null) {}
+            second.close();
+            assertThat(oneMore.poll(Duration.ofSeconds(60))).isNotNull();
+        }
+    }
+
     private static void writeToEveryPartition(BraidClient client, Feed table, String value) {
         BitSet written = new BitSet();
         for (int key = 0, left = LIMIT; left > 0; key++) {

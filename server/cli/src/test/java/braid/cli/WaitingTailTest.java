@@ -3,6 +3,12 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import braid.client.Start;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.BraidClient;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import java.io.ByteArrayOutputStream;
@@ -53,6 +59,24 @@ final class WaitingTailTest {
             assertThat(tail.get()).isZero();
             assertThat(out.toString(UTF_8)).contains("before").hasLineCount(1);
             assertThat(err.toString(UTF_8)).contains("Trying again.");
+        }
+    }
+
+    @Test
+    void tailSaysWhatItWaitsForInAHealthyCluster(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1));
+                BraidClient client = BraidClient.connect(cluster.servers())) {
+            Shell shell = new Shell(cluster.address(0));
+            shell.run("table", "create", "orders", "--partitions", 4, "--streams", 2).succeeded();
+            client.await(client.admin().resize("orders", 1));
+            assertThat(shell.run("tail", "orders", "--stream", 1).err()).contains("Stream 1 ends here");
+
+            try (GroupWorker worker = client.join(GroupOptions.of("team", "orders").startingAt(Start.earliest()).streams(0))) {
+                while (worker.obstacle() == null) {
+                    worker.poll(Duration.ofMillis(50));
+                }
+                assertThat(worker.obstacle()).hasMessageContaining("has processed streams [1]");
+            }
         }
     }
 }

@@ -43,6 +43,18 @@ final class EpochsTest extends Story {
     }
 
     @Test
+    void raisedEpochsKeepRisingAcrossDrops() {
+        long last = epochOfANewWorker(options().minEpoch(1L << 62));
+        for (int drops = 0; drops < 2; drops++) {
+            world.await(cluster.operator.groups().drop("team"));
+            pass(5);
+            long next = epochOfANewWorker(options());
+            assertThat(next).isGreaterThan(last);
+            last = next;
+        }
+    }
+
+    @Test
     void aWorkerThatOutlivesTheRestoreNamesItsOwn() {
         epochOfANewWorker(options());
         var backup = backUp();

@@ -1,0 +1,29 @@
+package braid.simulation;
+
+import static braid.simulation.ExpectedToFail.SYMPTOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.model.ErrorCode;
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** An HTTP writer breaks the rule on numbers: it sends other changes under one that it has used. */
+final class UsedNumberTest extends Story {
+    @ExpectedToFail
+    void noPartOfTheRefusedWriteIsSaved() {
+        start(3, 2, 20, 1);
+        TwoStreamWorker http = new TwoStreamWorker(this);
+        String id = http.call("POST /v1/tables/orders/writers", "").required("writer").asText();
+        String write = "POST /v1/tables/orders/changes?number=5&writer=" + id;
+        assertThat(SimHttp.errorIn(http.call(write, line(0, "first")))).isNull();
+
+        JsonNode refusal = http.call(write, line(0, "other") + line(1, "other"));
+
+        assertThat(SimHttp.errorIn(refusal)).isEqualTo(ErrorCode.CONFLICT);
+        JsonNode page = http.call("GET /v1/feeds/changes/changes?until_now=true", "");
+        assertThat(page.findValuesAsText("value")).as(SYMPTOM).containsExactly("first");
+    }
+
+    private String line(int shard, String value) {
+        return "{\"key\": \"" + keyIn(shard) + "\", \"value\": \"" + value + "\"}\n";
+    }
+}
