@@ -40,7 +40,8 @@ final class DroppedEpochs {
         }
         long now = shard.nextStamp();
         List<Put> puts = new ArrayList<>();
-        puts.add(new Put(PREFIX + key, Put.ANY, Records.encode(EpochFloor.class, new EpochFloor(now, before.epochAt(now)))));
+        puts.add(new Put(
+                PREFIX + key, Put.ANY, Records.encode(EpochFloor.class, new EpochFloor(now, before.epochAt(now)))));
         shard.registers().under(PREFIX).stream()
                 .filter(other -> !other.key().equals(PREFIX + key))
                 .sorted(Comparator.comparingLong(Register::stamp).reversed())

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.Kind;
 import braid.group.GroupRoom.Weight;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -9,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
+import braid.protocol.GroupProtocol.Kind;
 import braid.shard.RegisterRoom.Limit;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
@@ -233,8 +233,7 @@ final class GroupRegister {
             List<Put> puts = new ArrayList<>(DroppedEpochs.toKeep(present, tidied, shard, key));
             puts.add(new Put(key, revision(), value));
             Runnable release = room.reserve(before, after);
-            saved = shard.update(puts, limit)
-                    .whenComplete((stamp, error) -> release.run());
+            saved = shard.update(puts, limit).whenComplete((stamp, error) -> release.run());
         } else {
             saved = shard.update(List.of()).thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
         }
@@ -321,7 +320,9 @@ final class GroupRegister {
         }
         int bytes = Records.encode(GroupRecord.class, group).length();
         if (bytes > MAX_BYTES
-                && (before == null || group.kind() == Kind.KAFKA || group.members().size() > before.members().size())) {
+                && (before == null
+                        || group.kind() == Kind.KAFKA
+                        || group.members().size() > before.members().size())) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE, "A group's members and checkpoints may take 1 MiB. Use several groups.");
         }

@@ -387,7 +387,8 @@ final class WorkerRequest {
                 return;
             }
             if (hasParked) {
-                // The coordinator counts silence from the start of the last request, and the worker counts on a whole session.
+                // The coordinator counts silence from the start of the last request, and the worker counts on a whole
+                // session.
                 var unused = sync(Purpose.LISTEN, List.of());
             }
             Map<Integer, Long> epochs = epochs(synced);

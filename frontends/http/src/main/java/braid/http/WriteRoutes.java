@@ -1,11 +1,11 @@
 package braid.http;
 
-import braid.link.Futures;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.json.Receipt;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -172,7 +172,8 @@ final class WriteRoutes {
                                                         first - 1,
                                                         recoveries);
                                                 return sender.save(errand, part, numbers, PATIENCE_MICROS)
-.exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(failure, number - 1)));
+                                                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                                                ofOneShard(failure, number - 1)));
                                             }),
                                             site.loop);
                         },

@@ -1,9 +1,9 @@
 package braid.json;
 
-import braid.model.Table;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.Table;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonParser;

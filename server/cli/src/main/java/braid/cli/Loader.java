@@ -7,15 +7,15 @@ import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.Words;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
 
 /** Saves lines of changes in a table. Each failure says how many of them are saved. */
 final class Loader {

@@ -1,11 +1,11 @@
 package braid.cli;
 
-import braid.model.Feed;
-import braid.model.Table;
 import braid.client.BraidClient;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Table;
 import braid.model.Words;
 import braid.server.Values;
 import java.io.IOException;

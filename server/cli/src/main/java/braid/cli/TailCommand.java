@@ -134,7 +134,10 @@ final class TailCommand extends ClientCommand {
         try (Reader reader = awaitPatiently(
                 client, () -> client.openReader((untilNow ? options.untilNow() : options).from(asOfNow(start))))) {
             if (!untilNow && startsRetired(client, reader)) {
-                terminal().err().println("Stream " + reader.start().get(0).stream() + " " + endNotice(reader.feed().streams()) + ".");
+                terminal()
+                        .err()
+                        .println("Stream " + reader.start().get(0).stream() + " "
+                                + endNotice(reader.feed().streams()) + ".");
                 return;
             }
             StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
@@ -242,7 +245,8 @@ final class TailCommand extends ClientCommand {
                                     handOff.givers(),
                                     batch.cursor().pastHandOff()));
         }
-        boolean ends = handOff.retired() && !isRevivedAfter(client, batch.cursor().pastHandOff());
+        boolean ends =
+                handOff.retired() && !isRevivedAfter(client, batch.cursor().pastHandOff());
         String news = ends
                 ? endNotice(handOff.streams())
                 : handOff.retired()
@@ -269,9 +273,8 @@ final class TailCommand extends ClientCommand {
     private boolean isRevivedAfter(BraidClient client, Cursor retired) {
         try (Reader rest = awaitPatiently(
                 client,
-                () -> client.openReader(ReadOptions.feed(feed)
-                        .from(Start.after(retired))
-                        .untilNow()))) {
+                () -> client.openReader(
+                        ReadOptions.feed(feed).from(Start.after(retired)).untilNow()))) {
             WaitNotice notice = new WaitNotice(terminal().err());
             while (!rest.isFinished()) {
                 Batch batch = rest.poll(POLL);

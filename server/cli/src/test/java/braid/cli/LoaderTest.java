@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import braid.client.BraidClient;
 import braid.json.ChangeLines;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -34,7 +34,7 @@ final class LoaderTest {
     @Test
     void aLineThatAPinnedTableRefusesIsABadLine(@TempDir Path folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(1));
- BraidClient client = BraidClient.connect(cluster.servers())) {
+                BraidClient client = BraidClient.connect(cluster.servers())) {
             Shell shell = new Shell(cluster.address(0));
             client.await(client.admin().createPinnedTable("copy", 2));
             String line = "{\"key\": \"%s\", \"value\": \"v\", \"partition\": %d, \"timestamp\": 1}\n";
@@ -44,7 +44,9 @@ final class LoaderTest {
             assertThat(shell.run("put", "copy", "--file", file).err()).contains("names 7", "Nothing was saved.");
             assertThat(shell.pipe(lines, "put", "copy", "--file", "-").err()).contains("names 7", "and no more");
 
-            assertThat(shell.run("tail", "copy", "--until-now").succeeded()).contains("first").hasLineCount(1);
+            assertThat(shell.run("tail", "copy", "--until-now").succeeded())
+                    .contains("first")
+                    .hasLineCount(1);
         }
     }
 

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.PipedOutputStream;
-import java.io.PipedInputStream;
-import java.io.PrintStream;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,7 +44,8 @@ final class PatientPutTest {
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
             ByteArrayOutputStream said = new ByteArrayOutputStream();
             PrintStream out = new PrintStream(said, true, UTF_8);
-            Terminal terminal = new Terminal(new PipedInputStream(pipe), out, out, Map.of("BRAID_SERVER", cluster.servers()));
+            Terminal terminal =
+                    new Terminal(new PipedInputStream(pipe), out, out, Map.of("BRAID_SERVER", cluster.servers()));
             CompletableFuture<Integer> put = CompletableFuture.supplyAsync(
                     () -> Braid.run(terminal, "put", "orders", "--file", "-", "--timeout", "5s"));
             byte[] line = "{\"key\": \"a\", \"value\": \"b\"}\n".getBytes(UTF_8);

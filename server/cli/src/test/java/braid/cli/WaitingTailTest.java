@@ -3,21 +3,21 @@ package braid.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import braid.client.Start;
+import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
-import braid.client.BraidClient;
+import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,11 +67,14 @@ final class WaitingTailTest {
         try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1));
                 BraidClient client = BraidClient.connect(cluster.servers())) {
             Shell shell = new Shell(cluster.address(0));
-            shell.run("table", "create", "orders", "--partitions", 4, "--streams", 2).succeeded();
+            shell.run("table", "create", "orders", "--partitions", 4, "--streams", 2)
+                    .succeeded();
             client.await(client.admin().resize("orders", 1));
             assertThat(shell.run("tail", "orders", "--stream", 1).err()).contains("Stream 1 ends here");
 
-            try (GroupWorker worker = client.join(GroupOptions.of("team", "orders").startingAt(Start.earliest()).streams(0))) {
+            try (GroupWorker worker = client.join(GroupOptions.of("team", "orders")
+                    .startingAt(Start.earliest())
+                    .streams(0))) {
                 while (worker.obstacle() == null) {
                     worker.poll(Duration.ofMillis(50));
                 }

@@ -21,7 +21,8 @@ final class ReaderDatesTest extends Story {
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ZERO));
         pass(60);
         save("key");
-        Dates shifted = world.await(cluster.operator.call(new Describe("changes"))).dates();
+        Dates shifted =
+                world.await(cluster.operator.call(new Describe("changes"))).dates();
         assertThat(shifted.shifts()).isNotEmpty();
 
         Dates atStart = world.await(cluster.operator

@@ -17,7 +17,9 @@ final class RenumberedWriteTest extends Story {
         Writer own = cluster.client(cluster.newHost("own")).writer();
         world.await(own.put("orders", key, "first"));
         SimNode deposed = leaderOf(1);
-        cluster.replicasOf(1).stream().filter(node -> node != deposed).forEach(node -> network.cutOneWay(deposed.name(), node.name()));
+        cluster.replicasOf(1).stream()
+                .filter(node -> node != deposed)
+                .forEach(node -> network.cutOneWay(deposed.name(), node.name()));
         CompletableFuture<Saved> retried = own.put("orders", key, "second");
         world.runFor(50_000);
         cutFromPeers(deposed);
@@ -31,6 +33,8 @@ final class RenumberedWriteTest extends Story {
         pass(1);
 
         assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> world.await(own.put("orders", key, "third")));
-        assertThat(world.await(own.put("orders", key, "third")).sequence()).as("the deposed leader had its copy").isEqualTo(3);
+        assertThat(world.await(own.put("orders", key, "third")).sequence())
+                .as("the deposed leader had its copy")
+                .isEqualTo(3);
     }
 }

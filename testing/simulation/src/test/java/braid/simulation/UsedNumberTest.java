@@ -12,7 +12,9 @@ final class UsedNumberTest extends Story {
     void noPartOfTheRefusedWriteIsSaved() {
         start(3, 2, 20, 1);
         TwoStreamWorker http = new TwoStreamWorker(this);
-        String id = http.call("POST /v1/tables/orders/writers", "").required("writer").asText();
+        String id = http.call("POST /v1/tables/orders/writers", "")
+                .required("writer")
+                .asText();
         String write = "POST /v1/tables/orders/changes?number=5&writer=" + id;
         assertThat(SimHttp.errorIn(http.call(write, line(0, "first")))).isNull();
 

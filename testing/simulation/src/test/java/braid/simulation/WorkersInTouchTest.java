@@ -2,13 +2,13 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.testing.SimHost;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.model.ErrorCode;
+import braid.testing.SimHost;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,12 @@ final class WorkersInTouchTest extends Story {
         start(3, 1, 10, 1);
         GroupWorker first = join(newClient(), options());
         SimHost spare = cluster.newHost("spare");
-        join(BraidClient.builder().servers(List.of(SimNode.addressOf(0))).loop(spare.loop(), spare.network()).build(), options());
+        join(
+                BraidClient.builder()
+                        .servers(List.of(SimNode.addressOf(0)))
+                        .loop(spare.loop(), spare.network())
+                        .build(),
+                options());
         node(0).host.crash();
         pass(15);
 
@@ -98,7 +103,8 @@ final class WorkersInTouchTest extends Story {
         assertThat(SimHttp.errorIn(page)).isNull();
         assertThat(SimHttp.errorIn(worker.commit(page))).isNull();
         String id = read.substring(read.indexOf("worker="));
-        assertThat(SimHttp.errorIn(worker.call("DELETE " + workers + "?" + id, ""))).isNull();
+        assertThat(SimHttp.errorIn(worker.call("DELETE " + workers + "?" + id, "")))
+                .isNull();
         assertThat(SimHttp.errorIn(worker.call("POST " + workers, body))).isEqualTo(ErrorCode.TOO_LARGE);
     }
 
