@@ -19,6 +19,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** A Kafka producer whose batches a test cuts and numbers. */
 final class HandProducer {
     final SimKafkaClient client;
+    int timeoutMillis = 30_000;
     private final long id;
     private String frontend;
 
@@ -67,7 +68,7 @@ final class HandProducer {
     }
 
     CompletableFuture<PartitionProduceResponse> send(int acks, TopicProduceData... topics) {
-        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
+        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(timeoutMillis);
         request.topicData().addAll(Arrays.asList(topics));
         return client.call(frontend, request, 9, ProduceResponseData.class)
                 .thenApply(reply ->
