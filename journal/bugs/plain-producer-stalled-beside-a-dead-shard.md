@@ -12,6 +12,20 @@ A batch for several shards was refused while one was silent.
 An independent test of default clients showed that this was worse than the stall. With two of six nodes paused for 4 to 20 s, 10 to 22 of librdkafka's 50 keys ended on an old value, with no error, and sarama saved records twice
 or used up its retries. The connection's newer batches for the shard were taken, and passed the withdrawn one's retry. So batches wait again, in order.
 
-**What is left.** The stall is open. A fix must keep newer batches behind a retry, which a plain producer does not mark as one.
+**Fix, for librdkafka and pinned tables.** A batch is handed back with `REQUEST_TIMED_OUT` once it has waited for half of its timeout (at most 15 s), a saved batch waits behind it, and its shard does not answer.
+From then on the connection hands back every such batch for that shard, so none can pass a retry. When the shard is back, the node answers what has started and closes the connection. The client sends the rest again in order.
 
-**Tests.** In `PlainProducersTest`, `aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers` is expected to fail, and `aKeyEndsOnItsNewestValueAfterAnOutage` guards the order.
+| Left out | Why, by reasoning |
+| --- | --- |
+| Hashed tables | A batch that is saved in part would repeat that part with each retry. |
+| Java's client without idempotence | It puts each failed batch at the head of its queue, which reverses them. |
+| sarama, kafkajs | They use up their few retries, where waiting gets them through. |
+
+On six real nodes, four librdkafka producers wrote 87,774 records through outages of 6 to 35 s, and in a second run 165,125 through 20 and 40 s. Every key's records first came in order and ended on the newest, and none failed.
+Healthy partitions waited 16.7 s at most, and had no record twice. kafka/06 passed three times, and so did its control.
+
+**Cost.** A batch that reached the leader just before the outage can be saved beside its retry: 32 and 55 records in those runs. Before, that took an outage of 60 s. The client retries every 100 ms until the shard is back.
+
+**What is left.** The first 15 s, and the whole stall for those left out.
+
+**Tests.** In `PlainProducersTest`: `librdkafkaGetsItsOtherAnswersAndNoNewerBatchPassesItsRetry`, written with the fix, and `aKeyEndsOnItsNewestValueAfterAnOutage`. `aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers` is still expected to fail.

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.stream.Stream;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,35 @@ final class IntakeOutagesTest extends Story {
         assertThat(valuesIn(INTAKE)).containsExactly("first", "failed");
         assertThat(valuesIn(OTHER)).containsOnlyOnce("failed");
         assertThat(valuesIn(OTHER)).as(ExpectedToFail.SYMPTOM).endsWith("newer");
+    }
+
+    @Test
+    void oneThatWasSavedInPartIsFinishedThoughItsNeighboursInTheRoundAreWithdrawn() {
+        List<HandProducer> three = Stream.generate(() -> new HandProducer(cluster, "", leaderOf(INTAKE).id())).limit(3).toList();
+        cutTheShardsApart();
+        var before = send(three.get(0), 0, 0, "before it", OTHER, OTHER);
+        var divided = send(three.get(1), 0, 0, "divided", OTHER, INTAKE, OTHER);
+        var behind = send(three.get(2), 0, 0, "behind it", OTHER);
+        pass(10);
+        assertThat(List.of(before, divided, behind)).noneMatch(CompletableFuture::join);
+        network.heal();
+        pass(10);
+
+        assertThat(valuesIn(INTAKE)).containsExactly("first", "divided");
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "divided", "divided");
+    }
+
+    @Test
+    void aBatchIsSavedThoughEachOfTheIntakesEntriesTakesLongerThanAPartMayWait() {
+        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofSeconds(3)));
+        for (int attempt = 0; attempt < 20; attempt++) {
+            var unused = send(0, 2, "slow", OTHER);
+            pass(6);
+        }
+        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(1)));
+        pass(10);
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "slow");
     }
 
     @Test
@@ -155,9 +185,13 @@ final class IntakeOutagesTest extends Story {
     }
 
     private void failInACut(int... shards) {
+        cutTheShardsApart();
+        giveUpAndWriteAnew(send(0, 2, "failed", shards), network::heal);
+    }
+
+    private void cutTheShardsApart() {
         cluster.votersOf(INTAKE)
                 .forEach(one -> cluster.votersOf(OTHER).forEach(other -> network.cut(one.name(), other.name())));
-        giveUpAndWriteAnew(send(0, 2, "failed", shards), network::heal);
     }
 
     private void giveUpAndWriteAnew(CompletableFuture<Boolean> acknowledged, Runnable repair) {
@@ -177,10 +211,14 @@ final class IntakeOutagesTest extends Story {
 
     /** Sends a record for each of some shards, and completes with whether the batch was acknowledged. */
     private CompletableFuture<Boolean> send(int epoch, int sequence, String value, int... shards) {
+        return send(producer, epoch, sequence, value, shards);
+    }
+
+    private CompletableFuture<Boolean> send(HandProducer sender, int epoch, int sequence, String value, int... shards) {
         SimpleRecord[] records = Arrays.stream(shards)
                 .mapToObj(shard -> record(1 + value.length(), keyIn(shard), value))
                 .toArray(SimpleRecord[]::new);
-        return producer.send(to("orders", 0, producer.numbered(epoch, sequence, records)))
+        return sender.send(to("orders", 0, sender.numbered(epoch, sequence, records)))
                 .handle((answer, failure) -> failure == null && answer.errorCode() == 0);
     }
 
