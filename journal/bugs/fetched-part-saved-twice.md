@@ -10,3 +10,14 @@ the intake's later parts and saves them. When the intake forwarded those, they w
 **Fix.** A batch must also be above its session's last saved number. That costs one more lookup.
 
 **Tests.** `PermanentSessionsTest`, and `IntakeOutagesTest.aHandoverThatIsCalledOffSavesNoPartTwice`, which has three records twice without the fix. Both seeds pass with it.
+
+## It came back by another way
+
+**Found by** seed 63001078 on 4826c286. Its trace has no withdrawal or bar.
+
+**Cause.** A leader proposed a fetched part, and drafted a block with the intake's copy before that was applied. A block drops no repeats, and the leader foresaw only its other blocks. Copies are refused during a fetch,
+and how this one got past that was not traced. Two fetches can overlap in one term.
+
+**Fix.** The leader counts a fetched part among what it has proposed, and refuses to propose one while it encodes a block of the same session. So this no longer rests on that refusal.
+
+**Test.** `IntakeOutagesTest.norDoesACopyThatComesWhileTheFetchedPartIsBeingCommitted`.

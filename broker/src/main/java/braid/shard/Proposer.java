@@ -128,10 +128,7 @@ final class Proposer {
         if (!entryWanted && gathered.isEmpty()) {
             return null;
         }
-        if (pendingTerm != replica.term()) {
-            pendingTerm = replica.term();
-            pending.clear();
-        }
+        forgetEarlierTerms();
         List<Write> writes = new ArrayList<>(gathered.size());
         LeaderTime now = shard.tenure().now();
         int bytes = 0;
@@ -145,9 +142,6 @@ final class Proposer {
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
-        }
-        if (!drafted.isEmpty()) {
-            drafted.clear();
         }
         gatheredBytes -= bytes;
         if (!gathered.isEmpty()) {
@@ -165,6 +159,9 @@ final class Proposer {
     }
 
     void propose(PendingEntry draft) {
+        if (!drafted.isEmpty()) {
+            drafted.clear();
+        }
         if (!replica.isLeader() || replica.term() != draft.term) {
             refuse(draft.writes);
             return;
@@ -186,6 +183,37 @@ final class Proposer {
     }
 
     CompletableFuture<Long> propose(Command command) {
+        return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(command);
+    }
+
+    /** Blocks must foresee these batches too, and one that is being encoded cannot. */
+    private CompletableFuture<Long> proposeBatches(Command.Append append) {
+        if (append.batches().stream().anyMatch(batch -> drafted.containsKey(batch.session()))) {
+            return Futures.refused(ErrorCode.BUSY, "Other batches of the session are under way.");
+        }
+        forgetEarlierTerms();
+        append.batches()
+                .forEach(batch -> pending.put(batch.session(), Math.max(batch.number(), pending.get(batch.session()))));
+        return proposeEntry(append).thenApply(stamp -> {
+            append.batches().forEach(this::onSaved);
+            return stamp;
+        });
+    }
+
+    private void forgetEarlierTerms() {
+        if (pendingTerm != replica.term()) {
+            pendingTerm = replica.term();
+            pending.clear();
+        }
+    }
+
+    private void onSaved(Batch batch) {
+        if (pending.get(batch.session()) == batch.number()) {
+            pending.remove(batch.session());
+        }
+    }
+
+    private CompletableFuture<Long> proposeEntry(Command command) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
         long index = replica.propose(nextStamp(), Records.encode(Command.class, command));
         proposed.add(new Proposal(index, replica.term(), List.of(), applied));
@@ -217,8 +245,8 @@ final class Proposer {
             } else {
                 answerUnsaved(write, now);
             }
-            if (write.fresh && pending.get(batch.session()) == batch.number()) {
-                pending.remove(batch.session());
+            if (write.fresh) {
+                onSaved(batch);
             }
         }
         if (refusal == null) {

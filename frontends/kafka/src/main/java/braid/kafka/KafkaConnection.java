@@ -136,7 +136,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     KafkaConnection(Broker broker, Channel channel, String host, Login login) {
         this.errand = new WriteScope(broker.context);
-        this.writes = new WriteQueue(broker.loop, errand, why -> channel.eventLoop().execute(() -> evict(why)));
+        this.writes =
+                new WriteQueue(broker.loop, errand, why -> channel.eventLoop().execute(() -> evict(why)));
         this.handover = new ProducerHandover(broker.context);
         this.login = login;
         this.broker = broker;
@@ -147,7 +148,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting" + NEEDED))
                 .chargedTo(channel);
-        this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions" + NEEDED))
+        this.remembered = budget.newShare(
+                        channel.eventLoop(), () -> cutOff("it had asked for many partitions" + NEEDED))
                 .chargedTo(channel);
         this.frames =
                 new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.limit() / 3)));

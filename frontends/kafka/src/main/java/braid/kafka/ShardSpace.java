@@ -38,7 +38,8 @@ final class ShardSpace {
 
     /** Completes with whether a shard's leader answers, as it does at once however many writes wait for it. */
     CompletableFuture<Boolean> answers(int table, int shard) {
-        return Futures.within(loop, PATIENCE_MICROS, client.call(new CheckRoom(table, shard)).thenApply(room -> true), false);
+        return Futures.within(
+                loop, PATIENCE_MICROS, client.call(new CheckRoom(table, shard)).thenApply(room -> true), false);
     }
 
     void onAnswer(int shard, boolean hasRoom) {

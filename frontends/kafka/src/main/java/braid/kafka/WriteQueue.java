@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -22,10 +19,13 @@ import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
@@ -48,7 +48,8 @@ final class WriteQueue {
      * @param stall null if it cannot be handed back
      * @param saved completes with its first change's Kafka offset, which has a meaning only in a pinned table
      */
-    private record Piece(Part part, long waitsUntil, @Nullable Stall stall, CompletableFuture<Long> saved) {}
+    private record Piece(
+            Part part, long waitsUntil, @Nullable Stall stall, CompletableFuture<Long> saved) {}
 
     /** The number of a batch on its connection, and the loop's time from which it may be handed back. */
     private record Stall(int table, long batch, long from) {}
@@ -85,7 +86,8 @@ final class WriteQueue {
     }
 
     /** Saves changes, after those of all earlier turns. Returns the offset of the first, if the table is pinned. */
-    CompletableFuture<Long> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean mayHandBack) {
+    CompletableFuture<Long> write(
+            Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros, boolean mayHandBack) {
         Parts parts = divide(table, changes);
         boolean isDivided =
                 parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
@@ -136,7 +138,12 @@ final class WriteQueue {
     }
 
     private void offer(
-            Caller caller, Assurance assurance, Parts parts, long waitsUntil, @Nullable Stall stall, List<CompletableFuture<Long>> writes) {
+            Caller caller,
+            Assurance assurance,
+            Parts parts,
+            long waitsUntil,
+            @Nullable Stall stall,
+            List<CompletableFuture<Long>> writes) {
         parts.byShard().forEach((shard, inOrder) -> {
             if (stall != null && downShards.contains(shard)) {
                 throw down(shard);
@@ -172,29 +179,32 @@ final class WriteQueue {
         }
         Stall stall = pieces.stream().allMatch(piece -> piece.stall != null) ? pieces.get(0).stall : null;
         WriteScope scope = stall == null ? errand : errand.part();
-        var saved = save(caller, scope, batch, pieces.stream().mapToLong(Piece::waitsUntil).max().orElseThrow());
+        var saved = save(
+                caller,
+                scope,
+                batch,
+                pieces.stream().mapToLong(Piece::waitsUntil).max().orElseThrow());
         if (stall != null) {
             watch(caller, shard, stall, scope, saved);
         }
-        var unused = saved
-                .whenCompleteAsync(
-                        (ack, failure) -> {
-                            unsavedBytes -= batch.bytes();
-                            if (failure != null && stall != null && scope.whyWithdrawn() != null) {
-                                handBackAll(caller, shard, stall.table, queue);
-                            }
-                            giveTurnsSoon();
-                            sendNext(caller, shard, queue);
-                            for (int i = 0; i < pieces.size(); i++) {
-                                Piece piece = pieces.get(i);
-                                if (failure == null) {
-                                    piece.saved.complete(offsetOf(ack, starts.get(i)));
-                                } else {
-                                    piece.saved.completeExceptionally(failure);
-                                }
-                            }
-                        },
-                        loop);
+        var unused = saved.whenCompleteAsync(
+                (ack, failure) -> {
+                    unsavedBytes -= batch.bytes();
+                    if (failure != null && stall != null && scope.whyWithdrawn() != null) {
+                        handBackAll(caller, shard, stall.table, queue);
+                    }
+                    giveTurnsSoon();
+                    sendNext(caller, shard, queue);
+                    for (int i = 0; i < pieces.size(); i++) {
+                        Piece piece = pieces.get(i);
+                        if (failure == null) {
+                            piece.saved.complete(offsetOf(ack, starts.get(i)));
+                        } else {
+                            piece.saved.completeExceptionally(failure);
+                        }
+                    }
+                },
+                loop);
     }
 
     private void watch(Caller caller, int shard, Stall stall, WriteScope scope, CompletableFuture<?> saved) {
@@ -227,7 +237,8 @@ final class WriteQueue {
         if (errand.whyWithdrawn() == null) {
             var unused = caller.rooms.answers(table, shard).thenAccept(isBack -> {
                 if (isBack) {
-                    reconnect.accept("shard " + shard + " is back, and only a new connection keeps its retries in order");
+                    reconnect.accept(
+                            "shard " + shard + " is back, and only a new connection keeps its retries in order");
                 } else {
                     loop.schedule(ROOM_PAUSE_MICROS, () -> reconnectOnReturn(caller, shard, table));
                 }
@@ -248,10 +259,11 @@ final class WriteQueue {
         return caller.sessions
                 .save(scope, batch)
                 .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
-                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
-                                && loop.nowMicros() < waitsUntil
-                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, scope, batch, waitsUntil))
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL) && loop.nowMicros() < waitsUntil
+                                ? Broker.pause(loop, ROOM_PAUSE_MICROS)
+                                        .thenCompose(later -> save(caller, scope, batch, waitsUntil))
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static boolean foundNoRoom(CompletableFuture<Long> write) {

@@ -1,12 +1,13 @@
 package braid.simulation;
 
-import java.util.stream.Stream;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.protocol.WriteProtocol;
+import braid.shard.Command.Append;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +62,10 @@ final class IntakeOutagesTest extends Story {
 
     @Test
     void oneThatWasSavedInPartIsFinishedThoughItsNeighboursInTheRoundAreWithdrawn() {
-        List<HandProducer> three = Stream.generate(() -> new HandProducer(cluster, "", leaderOf(INTAKE).id())).limit(3).toList();
+        List<HandProducer> three = Stream.generate(
+                        () -> new HandProducer(cluster, "", leaderOf(INTAKE).id()))
+                .limit(3)
+                .toList();
         cutTheShardsApart();
         var before = send(three.get(0), 0, 0, "before it", OTHER, OTHER);
         var divided = send(three.get(1), 0, 0, "divided", OTHER, INTAKE, OTHER);
@@ -132,6 +137,25 @@ final class IntakeOutagesTest extends Story {
 
         assertThat(leaderOf(OTHER)).isSameAs(leader);
         assertThat(valuesIn(OTHER)).doesNotHaveDuplicates().hasSize(402);
+    }
+
+    @Test
+    void norDoesACopyThatComesWhileTheFetchedPartIsBeingCommitted() {
+        SimNode leader = leaderOf(OTHER);
+        cluster.votersOf(OTHER).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(30)));
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof WriteProtocol.Write parts && to.equals(leader.name())) {
+                leader.host.loop().execute(() -> {
+                    var unused = SimCluster.shardOn(leader, OTHER).submit(new Append(parts.batches()));
+                });
+            }
+            wire.accept(envelope, 0);
+        });
+
+        assertThat(world.await(send(0, 2, "third", OTHER))).isTrue();
+        network.intercept(null);
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third");
     }
 
     @Test

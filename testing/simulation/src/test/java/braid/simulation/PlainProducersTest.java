@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import braid.protocol.KafkaChecks.Room;
-import braid.simulation.SimKafkaProducer.Library;
 import static braid.simulation.HandProducer.plain;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.protocol.KafkaChecks.Room;
+import braid.simulation.SimKafkaProducer.Library;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -115,7 +115,8 @@ final class PlainProducersTest extends Story {
 
     @Test
     void librdkafkaGetsItsOtherAnswersAndNoNewerBatchPassesItsRetry() {
-        producer = new HandProducer(cluster, Library.LIBRDKAFKA.software, leaderOf(0).id());
+        producer = new HandProducer(
+                cluster, Library.LIBRDKAFKA.software, leaderOf(0).id());
         producer.timeoutMillis = 2_000;
         assertThat(world.await(put("before"))).isTrue();
         List<SimNode> down = List.of(leaderOf(1), followerOf(1));
@@ -134,7 +135,9 @@ final class PlainProducersTest extends Story {
         });
         down.forEach(SimNode::restart);
         awaitHealth();
-        assertThat(world.await(put("newer"))).as("before the frontend hears of the return").isFalse();
+        assertThat(world.await(put("newer")))
+                .as("before the frontend hears of the return")
+                .isFalse();
         network.intercept(null);
         pass(3);
 
