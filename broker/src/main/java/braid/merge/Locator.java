@@ -99,7 +99,8 @@ public final class Locator {
             Locate request, long nowMillis, Supplier<CompletableFuture<Located>> end) {
         Arguments.require(request.millis() >= 0, "A time or an age cannot be negative.");
         long millis = request.edge() == Edge.AGE ? Math.max(0, nowMillis - request.millis()) : request.millis();
-        long first = context.catalog().dates().firstStampAt(millis, nowMillis);
+        long first =
+                context.catalog().dates().firstStampAt(millis, context.clock().latestMillis());
         Located dated = new Located(Math.max(Stamps.NONE, first - 1), 0);
         boolean isFuture = millis > nowMillis;
         if (dated.stamp() == Stamps.NONE || (isFuture && !context.clock().mayHaveReached(millis))) {

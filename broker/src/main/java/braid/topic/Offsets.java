@@ -209,7 +209,7 @@ final class Offsets {
     }
 
     private long firstStampAt(long millis) {
-        return context.catalog().dates().firstStampAt(millis, context.clock().millis());
+        return context.catalog().dates().firstStampAt(millis, context.clock().latestMillis());
     }
 
     private CompletableFuture<Point> from(long firstStamp, Point first, Point last) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.ReadOptions;
 import braid.client.Start;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,5 +29,27 @@ final class StartByAgeTest extends Story {
                         .untilNow()))
                 .hasSize(20)
                 .allMatch(change -> change.keyText().startsWith("wanted"));
+    }
+
+    @Test
+    void aStartJustAfterAllClocksHaveLeaptTakesNoChangeForAFutureOne() {
+        start(3, 1, 20, 1);
+        setClocks(Duration.ofDays(1));
+        pass(5);
+        save("ahead");
+        setClocks(Duration.ZERO);
+        pass(5);
+        save("earlier");
+        pass(5);
+        Instant time = Instant.ofEpochMilli(node(0).host.loop().wallMicros() / 1000);
+
+        setClocks(Duration.ofDays(2));
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(time)).untilNow()))
+                .anyMatch(change -> change.keyText().equals("ahead"));
+    }
+
+    private void setClocks(Duration offset) {
+        cluster.nodes.forEach(node -> node.setClockOffset(offset));
     }
 }
