@@ -1,9 +1,7 @@
 package braid.model;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +45,14 @@ public record PartitionSet(long[] bounds) {
 
     /** Returns the part of this set from one id up to, but without, another. */
     public PartitionSet within(long from, long to) {
-        List<PartitionSet> ranges = new ArrayList<>();
+        long[] kept = new long[bounds.length];
+        int size = 0;
         for (int i = 0; i < bounds.length; i += 2) {
-            ranges.add(range(Math.max(from, bounds[i]), Math.min(to, bounds[i + 1])));
+            kept[size] = Math.max(from, bounds[i]);
+            kept[size + 1] = Math.min(to, bounds[i + 1]);
+            size += kept[size] < kept[size + 1] ? 2 : 0;
         }
-        return union(ranges);
+        return new PartitionSet(Arrays.copyOf(kept, size));
     }
 
     public boolean contains(long id) {

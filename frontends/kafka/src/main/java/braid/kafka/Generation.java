@@ -1,9 +1,12 @@
 package braid.kafka;
 
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.KafkaChecks.Reached;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import braid.wire.Records;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -82,9 +85,14 @@ record Generation(
     }
 
     static Generation decode(Bytes state) {
-        return state.length() == 0
-                ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY, List.of())
-                : Records.decode(Generation.class, state);
+        try {
+            return state.length() == 0
+                    ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY, List.of())
+                    : Records.decode(Generation.class, state);
+        } catch (MalformedException garbage) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT, "The group's record was not written by a Kafka frontend. Drop the group.");
+        }
     }
 
     /** Returns what a group's record says of its topics. One without a protocol has never had a member. */

@@ -1,11 +1,23 @@
 package braid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Feed;
 import braid.model.Stamps;
+import braid.protocol.AdminProtocol.CreateFeed;
+import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.RecordRestore;
+import braid.protocol.AdminProtocol.Reshape;
+import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
@@ -26,17 +38,23 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /**
  * Sends odd and damaged requests of every type and version to real nodes, which must all go on serving. For a longer run
  * set {@code -Dfuzz.rounds=100 -Dfuzz.threads=64}, and {@code -Dfuzz.seed} for another.
  */
-final class FuzzTest extends SmallHeapFixture {
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FuzzTest extends SmallHeapFixture {
     private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 2);
     private static final long SEED = Long.getLong("fuzz.seed", 1);
     private static final int FUZZERS = Integer.getInteger("fuzz.threads", 8);
@@ -49,6 +67,11 @@ final class FuzzTest extends SmallHeapFixture {
 
     private static final int TYPES_SERVED = 16;
 
+    private static final List<Class<?>> GROUP_CHANGES =
+            List.of(Advance.class, Join.class, Sync.class, SeekGroup.class, WriteKafkaGroup.class);
+
+    private static final List<Class<?>> CATALOG_CHANGES = List.of(CreateTable.class, CreateFeed.class, Reshape.class);
+
     private interface Fuzzer {
         void run(Mutator mutator, int node) throws Exception;
     }
@@ -56,17 +79,20 @@ final class FuzzTest extends SmallHeapFixture {
     @Test
     void noNativeMessageStopsANode() throws Exception {
         Set<Class<?>> served = ConcurrentHashMap.newKeySet();
+        List<Class<?>> all = NativeRequests.TYPES.stream()
+                .filter(type -> type != RecordRestore.class || !isSecured()) // It would suspend the token.
+                .toList();
         Located start = latest();
         inParallel((mutator, node) -> {
             NativeRequests requests = new NativeRequests(mutator, table, start.stamp());
             requests.learnFrom(start);
-            List<Class<?>> ofClients = NativeRequests.TYPES.stream()
+            List<Class<?>> ofClients = all.stream()
                     .filter(type -> type.getPackageName().equals("braid.protocol"))
                     .filter(type -> Request.class.isAssignableFrom(type)
                             || Set.of("Write", "Subscribe", "Credit", "Await").contains(type.getSimpleName()))
                     .toList();
             for (int round = 0; round < ROUNDS; round++) {
-                for (Class<?> type : NativeRequests.TYPES) {
+                for (Class<?> type : all) {
                     // Most types are refused at once, so a few of those that clients do send come first.
                     List<Class<?>> types = List.of(mutator.oneOf(ofClients), mutator.oneOf(ofClients), type);
                     converse(mutator, node, requests, types, served);
@@ -84,7 +110,7 @@ final class FuzzTest extends SmallHeapFixture {
     @Test
     void noKafkaRequestStopsANode() throws Exception {
         List<ApiVersion> apis = new ArrayList<>();
-        try (RawSocket raw = new RawSocket(cluster.kafkaAddress(0))) {
+        try (RawSocket raw = kafka(0)) {
             apis.addAll(((ApiVersionsResponseData) raw.callKafka(new ApiVersionsRequestData(), 0)).apiKeys());
         }
         Set<Short> answered = ConcurrentHashMap.newKeySet();
@@ -105,13 +131,127 @@ final class FuzzTest extends SmallHeapFixture {
                 }
             }
         });
-        assertThat(answered).hasSameSizeAs(apis);
+        assertThat(apis)
+                .filteredOn(api -> !answered.contains(api.apiKey()))
+                .as("requests that were never answered, as only a second login should be")
+                .allMatch(api -> ApiKeys.forId(api.apiKey()).name.startsWith("Sasl"));
+    }
+
+    @Test
+    void norDoesAClientThatHangsUpInTheMiddleOfARequest() throws Exception {
+        inParallel((mutator, node) -> {
+            byte[] join = new KafkaRequests(mutator, TABLE, List.of("hasty")).make(ApiKeys.JOIN_GROUP, (short) 3);
+            byte[] post = ("POST /v1/tables/orders/changes HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n"
+                            + "Content-Length: 11\r\n\r\n{\"key\":\"k\"}")
+                    .formatted(cluster.credentials().token())
+                    .getBytes(UTF_8);
+            for (int round = 0; round < 5 * ROUNDS; round++) {
+                hangUp(mutator, greet(node), RawSocket.framed(RawSocket.encode(1, new GetTicket())));
+                hangUp(mutator, kafka(node), RawSocket.framed(join));
+                hangUp(mutator, connect(cluster.httpAddress(node)), post);
+            }
+        });
+    }
+
+    /** Sends some or all of a request, and then closes, resets or half closes. */
+    private static void hangUp(Mutator mutator, RawSocket connected, byte[] request) {
+        try (RawSocket raw = connected) {
+            raw.send(
+                    mutator.random.nextBoolean()
+                            ? request
+                            : Arrays.copyOf(request, 1 + mutator.random.nextInt(request.length)));
+            raw.socket.setSoTimeout(PATIENCE_MILLIS);
+            raw.socket.setSoLinger(mutator.random.nextBoolean(), 0);
+            if (mutator.random.nextBoolean()) {
+                raw.socket.shutdownOutput();
+                var unused = raw.isClosedByNode();
+            }
+        } catch (IOException closedByNode) {
+            // It may hang up first.
+        }
+    }
+
+    /** It comes first, since a fuzzer may announce a restore, which stops new groups. */
+    @Test
+    @Order(1)
+    void noStoredValueStopsANodeThatReadsIt() throws Exception {
+        Feed prefixed = client.await(client.admin().createFeed("prefixed", List.of(TABLE), List.of("a/"), 2));
+        client.await(client.writer().put(TABLE, "a/key", "value"));
+        Set<Class<?>> stored = ConcurrentHashMap.newKeySet();
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        Located start = latest();
+        inParallel((mutator, node) -> {
+            NativeRequests requests =
+                    new NativeRequests(mutator, mutator.oneOf(List.of(table, prefixed)), start.stamp());
+            requests.learnFrom(start);
+            for (int round = 0; round < 3 * ROUNDS; round++) {
+                String name = "stored-" + Long.toHexString(mutator.random.nextLong());
+                names.add(name);
+                List<Class<?>> ofGroup =
+                        round % 3 == 0 ? List.of(WriteKafkaGroup.class, SeekGroup.class) : GROUP_CHANGES;
+                for (int change = 1; change <= 20; change++) {
+                    Class<?> type = mutator.oneOf(change <= 3 ? CATALOG_CHANGES : ofGroup);
+                    if (store(node, requests, type, name)) {
+                        stored.add(type);
+                        readBack(name);
+                    }
+                }
+            }
+        });
+        assertThat(stored).contains(Advance.class, Join.class, WriteKafkaGroup.class, CreateTable.class);
+
+        listEverything();
+        restartAll();
+        listEverything();
+        for (String name : names) {
+            readBack(name);
+        }
+    }
+
+    /** Sends a change with odd values and a good ticket, and returns whether it was accepted. */
+    private boolean store(int node, NativeRequests requests, Class<?> type, String name)
+            throws IOException, ReflectiveOperationException {
+        requests.fix("group", name);
+        requests.fix("name", name);
+        requests.fix(
+                "ticket",
+                CATALOG_CHANGES.contains(type)
+                        ? (Object) client.await(client.call(new GetTicket())).number()
+                        : client.await(client.call(new GetGroupTicket(name))));
+        Message change = requests.make(type);
+        if (change == null) {
+            return false;
+        }
+        try (RawSocket raw = greet(node)) {
+            raw.socket.setSoTimeout(type == Sync.class ? PATIENCE_MILLIS : FIRST_PATIENCE_MILLIS);
+            try {
+                Message reply = raw.call(change);
+                requests.learnFrom(reply);
+                return !(reply instanceof Failure);
+            } catch (IOException closedOrWaiting) {
+                return false;
+            }
+        }
+    }
+
+    /** Asks about the group and the feed of a name in every protocol. Any answer will do, since the nodes count their bugs. */
+    private void readBack(String name) throws IOException, InterruptedException {
+        for (String path :
+                List.of("/v1/groups/%s", "/v1/feeds/%s", "/v1/feeds/%s/changes?from=earliest&wait=0s&format=page")) {
+            get(0, path.formatted(name));
+        }
+        for (int node = 0; node < cluster.size(); node++) {
+            try (RawSocket raw = kafka(node)) {
+                raw.callKafka(new DescribeGroupsRequestData().setGroups(List.of(name)), 5);
+                raw.callKafka(new OffsetFetchRequestData().setGroupId(name).setTopics(null), 7);
+            }
+        }
     }
 
     private void converse(
             Mutator mutator, int node, NativeRequests requests, List<Class<?>> types, Set<Class<?>> served)
             throws IOException, ReflectiveOperationException {
-        try (RawSocket raw = RawSocket.greeting(cluster.address(node))) {
+        try (RawSocket raw = greet(node)) {
             raw.socket.setSoTimeout(served.size() < TYPES_SERVED ? FIRST_PATIENCE_MILLIS : PATIENCE_MILLIS);
             int awaited = 1;
             for (int i = 0; i < types.size(); i++) {
@@ -140,7 +280,7 @@ final class FuzzTest extends SmallHeapFixture {
     /** Returns whether the node answered. */
     private boolean askKafka(int node, KafkaRequests requests, byte[] request, byte[] frame, boolean first)
             throws IOException {
-        try (RawSocket raw = new RawSocket(cluster.kafkaAddress(node))) {
+        try (RawSocket raw = kafka(node)) {
             boolean joins = ByteBuffer.wrap(request).getShort() == ApiKeys.JOIN_GROUP.id;
             raw.socket.setSoTimeout(first ? FIRST_PATIENCE_MILLIS : joins ? 4 * PATIENCE_MILLIS : PATIENCE_MILLIS);
             raw.send(frame);

@@ -23,6 +23,7 @@ import braid.protocol.ReadProtocol.Subscribe;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
+import braid.wire.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -43,7 +44,10 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -52,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that together ask for more memory than a node has. The fixture then checks that it serves beside them. */
 @Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class MemoryTest extends SmallHeapFixture {
     private static final int MIB = 1 << 20;
 
@@ -102,11 +107,13 @@ final class MemoryTest extends SmallHeapFixture {
         List<Failure> failures = new ArrayList<>();
         for (int connection = 0; connection < 3; connection++) {
             RawSocket raw = keep(RawSocket.greeting(cluster.address(0)));
+            ByteWriter burst = new ByteWriter();
             for (int id = 0; id < each; id++) {
                 View view = View.of(many, View.partition(connection * each + id));
-                raw.send(0, new Subscribe(id, view, Position.endOf(0), Lineage.NONE, MIB));
+                add(burst, 0, new Subscribe(id, view, Position.endOf(0), Lineage.NONE, MIB));
             }
-            raw.send(1, new GetTicket());
+            add(burst, 1, new GetTicket());
+            raw.sendMeanwhile(burst.toArray());
             for (Envelope next = raw.next(); next.call() == 0; next = raw.next()) {
                 if (next.message() instanceof Ended ended) {
                     failures.add(ended.failure());
@@ -193,7 +200,9 @@ final class MemoryTest extends SmallHeapFixture {
         }
     }
 
+    /** Its members stay for 1,000 s, and would leave other tests no memory. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void kafkaMembersCannotFillTheMemoryWithWhatTheySayOfThemselves() throws IOException {
         for (int group = 0; group < 900; group++) {
             JoinGroupRequestData join = new JoinGroupRequestData()
@@ -210,24 +219,26 @@ final class MemoryTest extends SmallHeapFixture {
     }
 
     @Test
-    void requestsThatEachAskEveryShardCannotPileUp() throws IOException {
+    void requestsThatEachAskEveryShardCannotPileUp() throws Exception {
         Feed spread = client.await(client.admin().createTable("spread", 100, "", 1));
         ByteWriter burst = new ByteWriter();
         for (int call = 1; call <= 16_000; call++) {
-            burst.writeRaw(
-                    Bytes.of(RawSocket.framed(RawSocket.encode(call, new FindOffset(spread.id(), 0, Goal.TIME, 1)))));
+            add(burst, call, new FindOffset(spread.id(), 0, Goal.TIME, 1));
         }
+        Callable<Message> ask = () -> {
+            try (RawSocket asker = greet(0)) {
+                asker.sendMeanwhile(burst.toArray());
+                return asker.replyTo(16_000);
+            }
+        };
+        ExecutorService threads = Executors.newFixedThreadPool(4);
         cluster.pause(1); // Its shards cannot answer for a while.
         try {
-            List<RawSocket> askers = new ArrayList<>();
-            for (int i = 0; i < 4; i++) {
-                askers.add(keep(RawSocket.greeting(cluster.address(0))));
-                askers.get(i).send(burst.toArray());
-            }
-            for (RawSocket asker : askers) {
-                asker.replyTo(16_000);
+            for (Future<Message> last : threads.invokeAll(Collections.nCopies(4, ask))) {
+                last.get();
             }
         } finally {
+            threads.shutdownNow();
             cluster.resume(1);
         }
         cluster.awaitReady();
@@ -294,6 +305,10 @@ final class MemoryTest extends SmallHeapFixture {
         keep(socket).send(head);
         socket.send(new byte[bodyBytes]);
         return socket;
+    }
+
+    private static void add(ByteWriter burst, long call, Message message) {
+        burst.writeRaw(Bytes.of(RawSocket.framed(RawSocket.encode(call, message))));
     }
 
     private static byte[] lengthOf(int bytes) {

@@ -48,6 +48,7 @@ final class NativeRequests {
     private final Table table;
     private final List<String> names;
     private final Map<String, List<Long>> numbersByField = new HashMap<>();
+    private final Map<String, Object> fixedByField = new HashMap<>();
 
     /** Parts of the node's replies, such as cursors, which no guess would get right. */
     private final Map<Class<?>, Object> lastSeen = new HashMap<>();
@@ -62,6 +63,11 @@ final class NativeRequests {
         List.of("recoveries", "shard", "section").forEach(field -> numbersByField.put(field, List.of(0L)));
         List.of("creditBytes", "bytes", "sessionMillis").forEach(field -> numbersByField.put(field, List.of(5000L)));
         numbersByField.put("windowSeconds", List.of(1L));
+    }
+
+    /** Gives every field of this name one value from now on, so that a request is stored whatever else is odd in it. */
+    void fix(String field, Object value) {
+        fixedByField.put(field, value);
     }
 
     /** Returns a message, or null if its constructor refuses the values that were drawn. */
@@ -102,7 +108,9 @@ final class NativeRequests {
         for (int i = 0; i < fields.length; i++) {
             boolean absent =
                     fields[i].getAnnotatedType().isAnnotationPresent(Nullable.class) && mutator.random.nextInt(3) == 0;
-            if (fields[i].getType() == Bytes.class && (type == Batch.class || type == ProducerBatch.class)) {
+            if (fixedByField.containsKey(fields[i].getName())) {
+                values[i] = fixedByField.get(fields[i].getName());
+            } else if (fields[i].getType() == Bytes.class && (type == Batch.class || type == ProducerBatch.class)) {
                 values[i] = changes(type == Batch.class);
             } else if (!absent) {
                 values[i] = valueOf(fields[i].getGenericType(), fields[i].getName(), depth);

@@ -1,5 +1,7 @@
 package braid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import braid.host.real.Address;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
@@ -14,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -24,9 +28,15 @@ import org.apache.kafka.common.requests.RequestUtils;
 final class RawSocket implements AutoCloseable {
     static final byte[] PREAMBLE = {'B', 'R', 'A', 'I', 'D', 0, 0, 1};
 
-    final Socket socket = new Socket();
+    final Socket socket;
 
     RawSocket(String address) {
+        this(new Socket(), address);
+    }
+
+    /** Connects a socket, which may be one with TLS. */
+    RawSocket(Socket socket, String address) {
+        this.socket = socket;
         try {
             socket.setReceiveBufferSize(16 << 10);
             socket.setTcpNoDelay(true);
@@ -39,11 +49,26 @@ final class RawSocket implements AutoCloseable {
 
     /** Connects to the native port, and exchanges the first bytes of a client. */
     static RawSocket greeting(String address) throws IOException {
-        RawSocket raw = new RawSocket(address);
-        raw.send(PREAMBLE);
-        raw.send(0, Hello.of(0, LinkProtocol.CLIENT, ""));
-        raw.socket.getInputStream().skipNBytes(PREAMBLE.length);
-        return raw;
+        return new RawSocket(address).greet("");
+    }
+
+    RawSocket greet(String token) throws IOException {
+        send(PREAMBLE);
+        send(0, Hello.of(0, LinkProtocol.CLIENT, token));
+        socket.getInputStream().skipNBytes(PREAMBLE.length);
+        return this;
+    }
+
+    /** Shows a token on the Kafka port. */
+    RawSocket logIn(String token) throws IOException {
+        callKafka(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+        callKafka(new SaslAuthenticateRequestData().setAuthBytes(("\0any\0" + token).getBytes(UTF_8)), 1);
+        return this;
+    }
+
+    /** Sends on another thread, since a node that is short of memory closes a connection whose answers are not read. */
+    void sendMeanwhile(byte[] bytes) {
+        new Thread(() -> send(bytes)).start();
     }
 
     static byte[] framed(byte[] body) {

@@ -10,18 +10,24 @@ import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.Feed;
+import braid.protocol.MonitorProtocol.Diagnose;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -41,17 +47,30 @@ abstract class SmallHeapFixture {
     private static final String HEALTHY = "healthy";
 
     private final List<RawSocket> sockets = new ArrayList<>();
-    private final HttpClient http = HttpClient.newHttpClient();
+    private HttpClient http;
+    private String token;
     LocalCluster cluster;
     BraidClient client;
     Feed table;
 
     @BeforeAll
-    void start(@TempDir Path folder) {
+    void start(@TempDir Path folder) throws GeneralSecurityException, IOException {
         // The nodes get socket threads, as on a large machine, whatever this one has.
         List<String> options = List.of("-Xms224m", "-Xmx256m", "-XX:ActiveProcessorCount=6");
-        cluster = LocalCluster.up(folder, ClusterPlan.of(3).withJavaOptions(options));
-        client = BraidClient.builder().servers(cluster.address(0)).build();
+        cluster = LocalCluster.up(
+                folder, ClusterPlan.of(3).withJavaOptions(options).withSecurity(isSecured()));
+        http = HttpClient.newBuilder()
+                .sslContext(
+                        isSecured()
+                                ? HttpSecurityTest.contextTrusting(
+                                        cluster.authority().ca())
+                                : SSLContext.getDefault())
+                .build();
+        token = cluster.credentials().token();
+        client = BraidClient.builder()
+                .servers(cluster.address(0))
+                .credentials(cluster.credentials())
+                .build();
         table = client.await(client.admin().createTable(TABLE, 100, "/", 4));
         client.await(client.admin().createTable(HEALTHY, 100, "", 1));
     }
@@ -68,11 +87,7 @@ abstract class SmallHeapFixture {
     @AfterEach
     void stillServes() throws Exception {
         try {
-            for (int node = 0; node < cluster.size(); node++) {
-                assertThat(cluster.running())
-                        .as(Files.readString(cluster.log(node)))
-                        .contains(node);
-            }
+            assertAllUp();
             assertServesEveryProtocol();
             assertNoInternalErrors();
         } finally {
@@ -84,6 +99,51 @@ abstract class SmallHeapFixture {
     void stop() {
         client.abort();
         cluster.close();
+    }
+
+    boolean isSecured() {
+        return false;
+    }
+
+    RawSocket greet(int node) throws IOException {
+        return connect(cluster.address(node)).greet(token);
+    }
+
+    RawSocket kafka(int node) throws IOException {
+        RawSocket raw = connect(cluster.kafkaAddress(node));
+        return isSecured() ? raw.logIn(token) : raw;
+    }
+
+    HttpResponse<String> get(int node, String path) throws IOException, InterruptedException {
+        return http.send(request(node, path).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** Calls each listing and status request of each protocol on each node. */
+    void listEverything() throws IOException, InterruptedException {
+        client.await(client.call(new Diagnose()));
+        for (int node = 0; node < cluster.size(); node++) {
+            for (String path :
+                    List.of("/v1/status", "/v1/tables", "/v1/feeds", "/v1/groups", "/v1/overview", "/metrics")) {
+                HttpResponse<String> answer = get(node, path);
+                while (answer.statusCode() == 429 || answer.statusCode() == 503) {
+                    Thread.sleep(100);
+                    answer = get(node, path);
+                }
+                assertThat(answer.statusCode()).as(answer::body).isEqualTo(200);
+            }
+            try (RawSocket raw = kafka(node)) {
+                raw.callKafka(new ListGroupsRequestData(), 4);
+                raw.callKafka(new MetadataRequestData().setTopics(null), 9);
+            }
+        }
+    }
+
+    /** Checks the nodes first, since a start clears their counts. */
+    void restartAll() throws IOException, InterruptedException {
+        assertAllUp();
+        assertNoInternalErrors();
+        IntStream.range(0, cluster.size()).forEach(cluster::kill);
+        restartDeadNodes();
     }
 
     /** Keeps a connection open until the test has ended, and the node has served others beside it. */
@@ -120,12 +180,28 @@ abstract class SmallHeapFixture {
                 .errorCode();
     }
 
+    RawSocket connect(String address) throws IOException {
+        return new RawSocket(isSecured() ? http.sslContext().getSocketFactory().createSocket() : new Socket(), address);
+    }
+
+    private HttpRequest.Builder request(int node, String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create((isSecured() ? "https://" : "http://") + cluster.httpAddress(node) + path))
+                .version(HttpClient.Version.HTTP_1_1);
+        return isSecured() ? request.header("Authorization", "Bearer " + token) : request;
+    }
+
+    private void assertAllUp() throws IOException {
+        for (int node = 0; node < cluster.size(); node++) {
+            assertThat(cluster.running())
+                    .as(Files.readString(cluster.log(node)))
+                    .contains(node);
+        }
+    }
+
     private void assertNoInternalErrors() throws IOException, InterruptedException {
         for (int node = 0; node < cluster.size(); node++) {
-            HttpRequest get = HttpRequest.newBuilder(URI.create("http://" + cluster.httpAddress(node) + "/metrics"))
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .build();
-            assertThat(http.send(get, HttpResponse.BodyHandlers.ofString())
+            assertThat(get(node, "/metrics")
                             .body()
                             .lines()
                             .filter(line -> line.startsWith("braid_internal_errors_total")))
@@ -141,13 +217,11 @@ abstract class SmallHeapFixture {
         String value = "v".repeat(500_000);
         try (Reader reader = client.reader(
                         ReadOptions.feed(HEALTHY).from(Start.latest()).via(cluster.address(0)));
-                RawSocket kafka = new RawSocket(cluster.kafkaAddress(0))) {
+                RawSocket kafka = kafka(0)) {
             client.await(client.writer().put(HEALTHY, "k", value));
             assertThat(errorOf(kafka.callKafka(produceOf(HEALTHY, Compression.NONE, value.getBytes(UTF_8)), 9)))
                     .isZero();
-            HttpRequest post = HttpRequest.newBuilder(
-                            URI.create("http://" + cluster.httpAddress(0) + "/v1/tables/" + HEALTHY + "/changes"))
-                    .version(HttpClient.Version.HTTP_1_1)
+            HttpRequest post = request(0, "/v1/tables/" + HEALTHY + "/changes")
                     .POST(HttpRequest.BodyPublishers.ofString("{\"key\": \"k\", \"value\": \"" + value + "\"}"))
                     .build();
             HttpResponse<String> answer = http.send(post, HttpResponse.BodyHandlers.ofString());
