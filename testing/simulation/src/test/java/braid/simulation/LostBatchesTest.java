@@ -38,11 +38,13 @@ final class LostBatchesTest extends Story {
     @Test
     void aRetryIsNotCalledSavedByAnIntakeThatHasNotHeardOfItsLoss() {
         SimNode survivor = saveWithoutASurvivor();
-        keepCatalogFrom(cluster.replicasOf(INTAKE));
         List<SimNode> intake = cluster.replicasOf(INTAKE);
+        keepCatalogFrom(intake, "Greeted"); // A node that wakes asks around.
         intake.forEach(node -> node.host.pause());
         recoverFrom(survivor);
         intake.forEach(node -> node.host.resume());
+        pass(1);
+        leaderOf(INTAKE);
 
         assertThat(produce(0, 0)).contains(ErrorCode.UNAVAILABLE);
         network.intercept(null);

@@ -240,12 +240,12 @@ abstract class Story {
         cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
     }
 
-    /** Loses every change of the catalog on its way to these nodes. */
-    void keepCatalogFrom(List<SimNode> nodes) {
+    /** Loses every change of the catalog on its way to these nodes, and any messages of other types that are named. */
+    void keepCatalogFrom(List<SimNode> nodes, String... otherTypes) {
         List<String> names = nodes.stream().map(SimNode::name).toList();
         network.intercept((from, to, envelope, wire) -> {
             String type = envelope.message().getClass().getSimpleName(); // The classes are not public.
-            if (!(names.contains(to) && (type.equals("Delta") || type.equals("Proclaim")))) {
+            if (!(names.contains(to) && (type.equals("Delta") || type.equals("Proclaim") || List.of(otherTypes).contains(type)))) {
                 wire.accept(envelope, 0);
             }
         });
