@@ -14,7 +14,8 @@ So no regression showed. An overloaded node can stand still for 2 s, which may b
 
 **Cause.** A node that wakes sends all clients away with what they sent, since they may have given it up. A producer with `acks=0` gives nothing up, and sends nothing again.
 
-**Fix.** Its connection stays, and its writes wait until the node is awake and has asked the others. They are dropped only if the node is cut off, or the same client now writes through another node.
+**Fix.** Its connection stays, and its writes wait until the node is awake and has asked the others. They are dropped only if the node is cut off, or the same client now writes the same table with `acks=0` through another node. All 350 were then saved.
+At first any write of that name counted, and a tester lost records to a second producer with the default `client.id`. Two that are alike in all this can still do that.
 
 **Cost.** They can follow what other writers wrote during the pause. The bounds on late writes never covered `acks=0`.
 

@@ -178,7 +178,7 @@ final class Produce {
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();
         } else {
-            CompletableFuture<?> elsewhere = call.connection().handover.admit(call);
+            CompletableFuture<?> elsewhere = call.connection().handover.admit(call, table);
             if (elsewhere != null) {
                 return elsewhere;
             }

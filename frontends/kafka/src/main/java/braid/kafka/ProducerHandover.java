@@ -1,5 +1,10 @@
 package braid.kafka;
 
+import org.apache.kafka.common.message.ProduceRequestData;
+import braid.model.Feed;
+import braid.link.Futures;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import braid.host.Loop;
 import braid.server.FrontendContext;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +50,9 @@ final class ProducerHandover implements FrontendContext.PlainSender {
 
     /** All that the client had sent by this time is answered. */
     private volatile long caughtUpTo;
+
+    /** It also goes by a name for each table that it writes with acks=0, since many producers may share its client's. */
+    private final Set<Long> namesWithoutAcks = new LinkedHashSet<>();
 
     private @Nullable Long client;
     private @Nullable CompletableFuture<?> hold;
@@ -97,6 +105,7 @@ final class ProducerHandover implements FrontendContext.PlainSender {
         if (client != null && !ended) {
             context.removePlainSender(client, this);
         }
+        namesWithoutAcks.forEach(name -> context.removePlainSender(name, this));
         ended = true;
     }
 
@@ -106,7 +115,13 @@ final class ProducerHandover implements FrontendContext.PlainSender {
 
     /** Returns null if a plain write may begin, or else what it must wait for before it asks again. */
     @Nullable
-    CompletableFuture<?> admit(Call<?> call) {
+    CompletableFuture<?> admit(Call<ProduceRequestData> call, Feed table) {
+        if (call.request().acks() == 0 && !ended) {
+            long name = call.client() ^ table.identity();
+            if (namesWithoutAcks.add(name)) {
+                context.addPlainSender(name, this);
+            }
+        }
         isPlain = true;
         if (mayHaveBeenLeft) {
             mayHaveBeenLeft = false;
@@ -116,14 +131,14 @@ final class ProducerHandover implements FrontendContext.PlainSender {
         return hold == null || hold.isDone() ? null : hold;
     }
 
-    /** Completes once the node is awake, with whether it can serve and the client writes through no other. */
+    /** Completes once the node is awake, with whether it can serve and no other takes the client's writes with acks=0 to these tables. */
     CompletableFuture<Boolean> mayGoOnAfterPause() {
-        if (context.isCutOff() || client == null) {
+        if (context.isCutOff()) {
             return CompletableFuture.completedFuture(false);
         }
         return context.trouble().isPresent()
                 ? Broker.pause(loop, LOOK_MICROS).thenCompose(later -> mayGoOnAfterPause())
-                : context.mustPlainWriteWait(client, 0, Long.MAX_VALUE).thenApply(isElsewhere -> !isElsewhere);
+                : Futures.all(namesWithoutAcks.stream().map(name -> context.mustPlainWriteWait(name, 0, Long.MAX_VALUE)).toList()).thenApply(isElsewhere -> !isElsewhere.contains(true));
     }
 
     @Override
