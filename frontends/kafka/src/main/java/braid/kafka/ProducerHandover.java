@@ -1,14 +1,14 @@
 package braid.kafka;
 
-import org.apache.kafka.common.message.ProduceRequestData;
-import braid.model.Feed;
+import braid.host.Loop;
 import braid.link.Futures;
+import braid.model.Feed;
+import braid.server.FrontendContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import braid.host.Loop;
-import braid.server.FrontendContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +138,10 @@ final class ProducerHandover implements FrontendContext.PlainSender {
         }
         return context.trouble().isPresent()
                 ? Broker.pause(loop, LOOK_MICROS).thenCompose(later -> mayGoOnAfterPause())
-                : Futures.all(namesWithoutAcks.stream().map(name -> context.mustPlainWriteWait(name, 0, Long.MAX_VALUE)).toList()).thenApply(isElsewhere -> !isElsewhere.contains(true));
+                : Futures.all(namesWithoutAcks.stream()
+                                .map(name -> context.mustPlainWriteWait(name, 0, Long.MAX_VALUE))
+                                .toList())
+                        .thenApply(isElsewhere -> !isElsewhere.contains(true));
     }
 
     @Override

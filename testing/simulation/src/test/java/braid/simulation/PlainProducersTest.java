@@ -62,9 +62,11 @@ final class PlainProducersTest extends Story {
     @Test
     void alsoIfOtherProducersOfItsNameHaveBegunElsewhere() {
         writeWithoutAcksIntoAPause(() -> {
-            var unused = new HandProducer(cluster, producer.client.host, "", leaderOf(1).id())
+            var unused = new HandProducer(
+                            cluster, producer.client.host, "", leaderOf(1).id())
                     .send(0, to("orders", 0, plain(record(1, keyIn(1), "another table"))));
-            world.await(new HandProducer(cluster, producer.client.host, "", leaderOf(1).id())
+            world.await(new HandProducer(
+                            cluster, producer.client.host, "", leaderOf(1).id())
                     .send(to("events", 1, plain(record(1, "other", "with acks")))));
         });
 

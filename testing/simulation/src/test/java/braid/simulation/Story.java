@@ -245,7 +245,10 @@ abstract class Story {
         List<String> names = nodes.stream().map(SimNode::name).toList();
         network.intercept((from, to, envelope, wire) -> {
             String type = envelope.message().getClass().getSimpleName(); // The classes are not public.
-            if (!(names.contains(to) && (type.equals("Delta") || type.equals("Proclaim") || List.of(otherTypes).contains(type)))) {
+            if (!(names.contains(to)
+                    && (type.equals("Delta")
+                            || type.equals("Proclaim")
+                            || List.of(otherTypes).contains(type)))) {
                 wire.accept(envelope, 0);
             }
         });
