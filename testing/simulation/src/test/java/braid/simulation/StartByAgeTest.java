@@ -43,6 +43,11 @@ final class StartByAgeTest extends Story {
         pass(5);
         Instant time = Instant.ofEpochMilli(node(0).host.loop().wallMicros() / 1000);
 
+        network.intercept((from, to, envelope, forward) -> {
+            boolean confirmsALeap =
+                    envelope.message().getClass().getSimpleName().equals("ClockRead");
+            forward.accept(envelope, confirmsALeap ? 400_000 : 0);
+        });
         setClocks(Duration.ofDays(2));
 
         assertThat(read(ReadOptions.feed("changes").from(Start.at(time)).untilNow()))
