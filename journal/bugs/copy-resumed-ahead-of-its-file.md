@@ -9,3 +9,6 @@
 **Cost.** A file of an earlier program is refused, since it does not say where it is.
 
 **Test.** `ReplicaTest.anOlderOrDeletedFileGetsWhatItLacks`.
+
+The fix's first form missed a restore that lost the very record it read again, since that offset leads across the gap. A trial with a real restore showed it.
+The copy now asks for its own offset then: `aRestoreThatLosesItsLastRecordStopsTheCopyUntilANewSnapshot`.

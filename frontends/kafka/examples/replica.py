@@ -270,7 +270,8 @@ def stop_with_the_group(topic, seconds):
     except KafkaException as failure:
         error = failure.args[0]
     if error and error.code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
-        sys.exit(f"The group {file} has no right on {topic}, or a restore or a recovery has stopped it. Then run: braid group resume {file}")
+        sys.exit(f"The group {file} has no right on {topic}, or a restore or a recovery has stopped it. "
+                 f"Then Braid may have lost events: run 'braid group resume {file}', and take a new snapshot.")
 
 
 def give_up_position(topic):
@@ -329,15 +330,17 @@ def follow(consumer, unchecked):
             for message in messages:
                 topic, code = message.topic(), message.error() and message.error().code()
                 unheard.discard(topic)
-                if code == KafkaError._PARTITION_EOF or topic in paused:
+                if code == KafkaError._PARTITION_EOF and topic not in unchecked or topic in paused:
                     continue
-                if code and (code != KafkaError.TOPIC_AUTHORIZATION_FAILED or topic not in followed):
+                if code and (code not in (KafkaError._PARTITION_EOF, KafkaError.TOPIC_AUTHORIZATION_FAILED) or topic not in followed):
                     raise KafkaException(message.error())
                 position, place = position_in(topic), not code and (message.offset() + 1, message.timestamp()[1])
                 if topic in unchecked:  # Another cluster, or a restored one, may have other records at the same offsets.
                     unchecked.remove(topic)
-                    if code or place[0] == position[0] and place != position and give_up_position(topic):
-                        return
+                    if code or place[0] != position[0]:
+                        return  # That record has just expired, or was lost. Braid tells which, if it is asked for the next.
+                    if place != position:
+                        return give_up_position(topic)
                 if code:
                     return give_up_position(topic)
                 if place[0] <= position[0]:

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -44,10 +46,7 @@ class ReplicaTest extends Copies {
         Files.copy(folder.resolve("shop.db"), folder.resolve("backup"));
         insert(2, 12);
         Program replica = copy(1, 2);
-        await(
-                "its commit",
-                () -> braid.await(braid.groups().show("shop.db")).streams().stream()
-                        .anyMatch(stream -> stream.offset() == 2));
+        awaitCommit(2);
         replica.kill();
 
         Files.copy(folder.resolve("backup"), folder.resolve("shop.db"), REPLACE_EXISTING);
@@ -70,6 +69,32 @@ class ReplicaTest extends Copies {
                 .contains("first records of " + NOTIFICATIONS);
         insert(2, 13);
         copy(2);
+    }
+
+    @Test
+    void aRestoreThatLosesItsLastRecordStopsTheCopyUntilANewSnapshot() throws Exception {
+        insert(1, 11);
+        Program replica = copy(1);
+        awaitCommit(1);
+        restartNodes(nodes::copyDisk);
+        insert(2, 12);
+        awaitIds(replica, 1, 2);
+        replica.kill();
+        insert(3, 13);
+        connect.close();
+        restartNodes(node -> {
+            nodes.restoreDisk(node);
+            nodes.nameRestore(node, "second");
+        });
+        connect = producer();
+
+        assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("braid group resume");
+        braid.await(braid.groups().resume("shop.db"));
+        assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("place in " + ORDERS + " is gone");
+
+        emptySnapshot(20, "");
+        insert(4, 21);
+        copy(4);
     }
 
     @Test
@@ -104,6 +129,18 @@ class ReplicaTest extends Copies {
     }
 
     @Test
+    void aRowThatIsReadAfterASnapshotWithoutItsTableStopsTheCopy() throws Exception {
+        startSnapshot(20, "");
+        notice("COMPLETED", "", 0);
+        Program replica = startReplicaIn("shop.db", ORDERS);
+        awaitCommit(9); // Those are the notifications of both snapshots.
+
+        insert(1, 11);
+
+        assertThat(errorOf(replica)).contains("was not in the last snapshot");
+    }
+
+    @Test
     void aLogThatHasGoneBackStopsTheCopyUntilAnotherSnapshot() throws Exception {
         insert(1, 50);
         Program replica = copy(1);
@@ -132,6 +169,22 @@ class ReplicaTest extends Copies {
 
         insert(4, 14);
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("between its delete and its insert");
+    }
+
+    private void restartNodes(IntConsumer meanwhile) {
+        IntStream.range(0, nodes.size()).forEach(nodes::kill);
+        IntStream.range(0, nodes.size()).forEach(meanwhile.andThen(nodes::start));
+        nodes.awaitReady();
+    }
+
+    private void awaitCommit(long offset) throws Exception {
+        await(
+                "a commit of " + offset,
+                () -> braid.groups()
+                        .show("shop.db")
+                        .handle((group, none) ->
+                                group != null && group.streams().stream().anyMatch(stream -> stream.offset() == offset))
+                        .get());
     }
 
     private String errorOf(Program replica) throws Exception {
