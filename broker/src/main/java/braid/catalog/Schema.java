@@ -300,7 +300,7 @@ public final class Schema {
     /**
      * A forced recovery of a shard from the log of one survivor.
      *
-     * @param keepsAll whether a second survivor showed that this log has all that was committed
+     * @param keepsAll whether release 0.6.0 took a second survivor for proof that nothing was lost
      */
     public record Forced(
             int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket, boolean keepsAll) {

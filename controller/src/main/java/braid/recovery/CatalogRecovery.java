@@ -118,10 +118,8 @@ final class CatalogRecovery {
             Ids.restate(draft, catalog);
             Charter old = catalog.charter();
             draft.put(new Charter(old.cluster(), old.shards(), old.formed(), Math.max(term, old.epoch() + 1)));
-            if (unrecorded && (step == null || step.other() == null)) {
-                draft.noteLoss();
-            }
             if (unrecorded) {
+                draft.noteLoss();
                 Catalog.Recovery recovery = Catalog.Recovery.of(
                                 Catalog.SHARD,
                                 step == null ? Stamps.NONE : step.stamp(),

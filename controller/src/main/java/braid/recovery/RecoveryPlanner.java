@@ -255,9 +255,16 @@ final class RecoveryPlanner {
         Members members = best.members();
         return !Succession.of(catalog, shard).hasEnded(best.term())
                 && (members.voters().size() > 1 || !isWaitingForOthers(best))
-                && (members.presentOrFormer().stream()
-                                .allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
+                && (canElectUnanimously(shard, members.presentOrFormer())
                         || members.hasMajority(node -> takesPart(node, shard, ReplicaStatus::trusted)));
+    }
+
+    private boolean canElectUnanimously(int shard, List<Integer> voters) {
+        return voters.stream().allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
+                && voters.stream()
+                                .filter(node -> is(node, shard, ReplicaStatus::blank))
+                                .count()
+                        < 2;
     }
 
     private static boolean isWaitingForOthers(ReplicaStatus onlyVoter) {

@@ -180,8 +180,7 @@ public final class ShardRecovery {
                                 Catalog.Recovery.of(shard, step.stamp(), shift, context.loop()),
                                 step.survivor(),
                                 step.missing(),
-                                0,
-                                step.other() != null),
+                                0),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

@@ -144,14 +144,14 @@ final class SuspendedTokensTest {
     }
 
     @Test
-    void aRecoveryWhoseTwoSurvivorsRuleOutALossSuspendsNothing() throws IOException {
+    void aRecoveryFromTwoSurvivorsSuspendsThemToo() throws IOException {
         kill(0, 1, 2);
         start(0, 1);
         world.runFor(Duration.ofSeconds(4));
 
         recover(world, "db0", admin, world.await(admin.admin().previewRecovery()));
 
-        assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
+        assertThat(outcomeFor(stayer)).contains("suspended");
     }
 
     @ParameterizedTest

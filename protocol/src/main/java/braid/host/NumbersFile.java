@@ -52,6 +52,13 @@ public record NumbersFile(String name, int count) {
         return true;
     }
 
+    /** Writes over an existing file without a sync, so a power cut may leave the numbers from before. */
+    public void overwrite(Disk disk, long... numbers) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            file.write(0, encode(numbers));
+        }
+    }
+
     public void delete(Disk disk) throws IOException {
         disk.delete(name);
         disk.syncFolder();

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * journal that ends before its mark has lost what was synced. Its calls block.
  *
  * @param length where the last record ends in that segment
- * @param onlyCopy whether the journal had what no other disk has. The mark then follows each commit. Otherwise it stays
- *     where that had ceased.
+ * @param onlyCopy whether the journal had what no other disk has. Each commit then syncs the mark. Otherwise a power cut may
+ *     take it back, as far as where that had ceased.
  */
 record EndMark(long segment, long length, boolean onlyCopy) {
     /** Holds the file's place until the first commit. */
@@ -37,6 +37,15 @@ record EndMark(long segment, long length, boolean onlyCopy) {
     /** Returns false if there was no room, and may then be called again. */
     boolean save(Disk disk, boolean isFirst) throws IOException {
         return FILE.write(disk, isFirst, segment, onlyCopy ? length : ~length);
+    }
+
+    /** Saves the mark of shared copies without waiting for the disk. */
+    void note(Disk disk) {
+        try {
+            FILE.overwrite(disk, segment, ~length);
+        } catch (IOException failure) {
+            // An earlier mark is true too.
+        }
     }
 
     boolean isReachedBy(List<StoredSegment> live) {

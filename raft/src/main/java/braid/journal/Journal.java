@@ -134,13 +134,13 @@ public final class Journal {
 
     /**
      * Has each commit save an {@link EndMark} while a condition holds, at the cost of a second sync. Then {@link
-     * Inspection#run} notices any loss of what was synced. The first commit after that saves the last mark.
+     * Inspection#run} notices any loss of what was synced. The first commit after that is the last to sync its mark.
      */
     public void markEndWhile(BooleanSupplier condition) {
         needsMark = condition;
     }
 
-    /** Returns whether the start has lost records from before the last mark, and so perhaps why marks were needed no more. */
+    /** Returns whether the start has lost records that are known to have been synced. */
     public boolean wasCutBeforeItsMark() {
         return cutBeforeMark;
     }
@@ -329,11 +329,12 @@ public final class Journal {
             boolean onlyCopy = needsMark.getAsBoolean();
             save(
                     commit,
+                    end,
                     end != null && (onlyCopy || markDue) ? new EndMark(end.segment(), end.length(), onlyCopy) : null);
         }
     }
 
-    private void save(Commit commit, @Nullable EndMark mark) {
+    private void save(Commit commit, @Nullable EndMark reached, @Nullable EndMark mark) {
         List<SegmentWrite> writes = commit.writes;
         boolean isFirstMark = mark != null && !markSaved;
 
@@ -346,13 +347,15 @@ public final class Journal {
             if ((found != null && !found.secure(disk)) || !write(writes)) {
                 return false;
             }
-
+            if (mark == null && reached != null) {
+                reached.note(disk);
+            }
             return mark == null || mark.save(disk, isFirstMark);
         };
-        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, mark, saved), loop::fail);
+        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, reached, mark, saved), loop::fail);
     }
 
-    private void onWritten(Commit commit, @Nullable EndMark mark, boolean saved) {
+    private void onWritten(Commit commit, @Nullable EndMark reached, @Nullable EndMark mark, boolean saved) {
         if (saved && unsecured != null) {
             recycle(unsecured.unused());
             unsecured = null;
@@ -368,7 +371,7 @@ public final class Journal {
             finish(commit);
         } else {
             kept.onNoRoom();
-            loop.schedule(RETRY_MICROS, () -> save(commit, mark));
+            loop.schedule(RETRY_MICROS, () -> save(commit, reached, mark));
         }
     }
 

@@ -37,7 +37,8 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
         List<SegmentFile> unused = new ArrayList<>();
         List<String> unreadable = scan(disk, found, unused);
         List<StoredSegment> live = lastCompleteRun(found);
-        EndMark mark = requireNonNullElse(EndMark.load(disk), EndMark.START);
+        EndMark saved = EndMark.load(disk);
+        EndMark mark = requireNonNullElse(saved, EndMark.START);
         if (mark.onlyCopy() && !mark.isReachedBy(live)) {
             throw new IOException("The journal changed while it was read. Check the disk, and start the node again.");
         }
@@ -63,7 +64,9 @@ record JournalRecovery(List<StoredSegment> live, List<SegmentFile> unused, EndMa
                 unused.add(segment.file());
             }
         }
-        return new JournalRecovery(live, unused, mark.isReachedBy(live) ? mark : EndMark.UNREACHED);
+        // Each segment is durable before the next begins. An operator who accepts a loss has the mark deleted.
+        boolean goesOn = saved != null && found.stream().anyMatch(segment -> segment.number() > lastLive);
+        return new JournalRecovery(live, unused, mark.isReachedBy(live) && !goesOn ? mark : EndMark.UNREACHED);
     }
 
     /** Returns whether the first commit must save a mark, even if the journal has no only copy by then. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a replica stores besides its log. Its vote is not among it, because a replica that starts never votes in a term
  * that it may have seen.
  *
- * @param blank whether the replica was made empty or has lost its members, and has since neither founded the shard nor caught up with it
+ * @param blank whether the replica was made empty or has lost records, and has since neither founded the shard nor caught up with it
  * @param neverLed whether, as far as the catalog knows, the shard has yet to have a leader
  * @param firstMembers the members according to whoever made the replica, which hold until the log names others
  * @param predecessor the replica that this node had before, if one was removed

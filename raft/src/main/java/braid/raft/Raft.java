@@ -252,6 +252,13 @@ public final class Raft {
         }
     }
 
+    /** The journal that this replica has started from has lost records, so it vouches for no more than an empty disk does. */
+    public void onDamaged() {
+        if (!self.state().blank() && !self.mayFound()) {
+            self.becomeBlank(term());
+        }
+    }
+
     /** Keeps an only voter that has just started from standing, until {@link #onWitnesses}. */
     public void awaitWitnesses() {
         if (inquiry != null) {

@@ -249,7 +249,8 @@ final class HostedReplica implements Replica {
                 raft.commitIndex(),
                 raft.log().entry(raft.commitIndex()).stamp(),
                 raft.followers(),
-                raft.waitingFor());
+                raft.waitingFor(),
+                raft.hardState().blank());
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.List;
  * @param commitStamp of the last entry that is known here to be committed. Those after it may never have been.
  * @param followers on a leader, every other member; otherwise empty
  * @param waitingFor while the shard is stuck as seen from here, the voters whose return would help; otherwise empty
+ * @param blank as in {@link braid.raft.HardState}
  */
 public record ReplicaStatus(
         int shard,
@@ -28,7 +29,8 @@ public record ReplicaStatus(
         long commitIndex,
         long commitStamp,
         List<FollowerView> followers,
-        List<Integer> waitingFor) {
+        List<Integer> waitingFor,
+        boolean blank) {
 
     /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
     public boolean survivesLossOf(int node) {

@@ -123,7 +123,7 @@ public final class Replicas {
             replicas.all.forEach(replica -> replica.touch().onStartedUnsaved());
         }
         if (journal.wasCutBeforeItsMark()) {
-            replicas.shards().forEach(replicas::markOutgrown);
+            replicas.all.forEach(replica -> replica.touch().onDamaged());
         }
         journal.markEndWhile(replicas::hasOnlyCopy);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);

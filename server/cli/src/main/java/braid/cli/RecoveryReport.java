@@ -65,7 +65,7 @@ final class RecoveryReport {
             text.append("A group that these shards do not know may be a lost one, so it starts early or gets an error.")
                     .append(" Once all of yours are back, run 'braid group accept-new'.\n");
         }
-        if (steps.stream().anyMatch(step -> step.shard() >= 0 && step.other() == null)) {
+        if (steps.stream().anyMatch(step -> step.shard() >= 0)) {
             text.append("Groups that may have processed lost changes stop until 'braid group resume'.\n");
         }
         List<Integer> silent = steps.get(0).silent();

@@ -91,7 +91,7 @@ final class StoppedGroupsTest extends Story {
     }
 
     @Test
-    void noGroupStopsIfTwoSurvivorsShowThatNothingWasLost() {
+    void groupsStopThoughTwoSurvivorsAgree() {
         start(6, 2, 20, 2);
         String read = "GET /v1/feeds/changes/changes?until_now=true&group=" + http.group;
         http.put(1, "kept");
@@ -105,9 +105,7 @@ final class StoppedGroupsTest extends Story {
         http.recover();
         http.put(1, "newer");
 
-        assertThat(stopped()).isEmpty();
-        assertThat(valuesIn(http.call(read, ""))).containsExactly("kept", "newer");
-        process(join(inShardOne), "newer");
+        assertThat(stopped()).containsExactlyInAnyOrder(http.group, inShardOne);
     }
 
     /** Stream 1 gives everything to stream 0, which has no change of its own to lose. */
