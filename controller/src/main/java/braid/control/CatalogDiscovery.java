@@ -36,7 +36,6 @@ import java.util.stream.IntStream;
  */
 final class CatalogDiscovery {
     private static final long ROUND_MICROS = 250_000;
-    private static final long PATIENCE_MICROS = 5_000_000;
 
     /** A node greets for as long as it needs to be found, so one that has stopped can be forgotten. */
     private static final long REMEMBER_MICROS = 10_000_000;
@@ -78,7 +77,7 @@ final class CatalogDiscovery {
         boolean isFounder = node >= CatalogCopy.FIRST_SEED;
         Supplier<CompletableFuture<Greeted>> anew = () -> {
             Link link = peers.links().dial(address, isFounder ? LinkProtocol.ANY_NODE : node);
-            return link.call(greeting(), PATIENCE_MICROS).whenComplete((reply, failure) -> link.close());
+            return link.call(greeting()).whenComplete((reply, failure) -> link.close());
         };
         Link usual = isFounder || peers.answering().contains(node) ? peers.to(node) : null;
         CompletableFuture<Greeted> reply = usual != null && usual.answers()

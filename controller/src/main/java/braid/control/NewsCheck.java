@@ -22,6 +22,9 @@ final class NewsCheck {
     /** Every node that was up at a recovery knows of it, so a large cluster need not ask them all. */
     private static final int MOST_STRANGERS = 12;
 
+    /** For a node that keeps its link alive, and yet does not answer. */
+    private static final long PATIENCE_MICROS = 5_000_000;
+
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
@@ -61,7 +64,8 @@ final class NewsCheck {
         CompletableFuture<?> answer = node >= CatalogCopy.FIRST_SEED
                 ? founders.judge(node - CatalogCopy.FIRST_SEED, greeter.greetPatiently(node))
                 : greeter.greetPatiently(node);
-        return answer.handle((card, silence) -> silence == null);
+        return Futures.within(
+                context.loop(), PATIENCE_MICROS, answer.handle((card, silence) -> silence == null), false);
     }
 
     private Stream<Integer> informants() {

@@ -517,6 +517,8 @@ class KafkaProducersTest {
                 world, new Plan(nodes, SHARDS, Policy.DEFAULT, Story.tuning(1 << 20, 4, 64 << 10, 1 << 20)));
         orders = cluster.createTable("orders", 20, "", 3);
         awaitHealth();
+        world.runUntil(() -> cluster.nodes.stream()
+                .allMatch(node -> node.node().context().catalog().feed(orders.id()) != null));
         frontend = cluster.client(cluster.newHost("door"));
     }
 
