@@ -22,4 +22,4 @@ And a secured node in trouble hangs up at a connection's first request, since li
 
 **Cost.** Such a node finishes handshakes in vain.
 
-**Tests.** `FrontendTokenTest`: `aSuspendedTokenIsNamedNoCoordinator` and `aNodeInTroubleHangsUpOnlyAfterTheHandshake`.
+**Tests.** `FrontendTokenTest`: `aSuspendedTokenIsNamedNoCoordinator` and `aNodeInTroubleHangsUpOnlyAfterTheHandshake`. The script of the first row passed three times, and its control once.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `KafkaWatermarksTest.topicWithoutAnyKnownEndIsLeftOutForLibrdkafka`.
+**Tests.** `KafkaWatermarksTest.topicWithoutAnyKnownEndIsLeftOutForLibrdkafka`. kafka/03 passed three times, and its control once.

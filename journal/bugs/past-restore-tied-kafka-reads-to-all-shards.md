@@ -10,6 +10,6 @@
 
 **Cost.** A survivor may not know of a group from the last moments before the outage.
 
-**Tests.** `KafkaLossesTest.gapIsCrossedWhileAnotherShardHasNoMajorityUnlessThatHasAStoppedGroupOfTheTopic`.
+**Tests.** `KafkaLossesTest.gapIsCrossedWhileAnotherShardHasNoMajorityUnlessThatHasAStoppedGroupOfTheTopic`. The script passed three times, and its control once.
 
 **Left.** With no sound replica of some shard, nothing rules out a stopped group, so such a fetch still waits.

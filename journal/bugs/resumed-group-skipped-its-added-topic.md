@@ -10,6 +10,6 @@
 
 **Cost.** A really new topic among those starts at its oldest record.
 
-**Tests.** `KafkaStartsTest.resumedGroupSkipsNothingInTheTopicsWithWhichItComesBack`.
+**Tests.** `KafkaStartsTest.resumedGroupSkipsNothingInTheTopicsWithWhichItComesBack`. The script passed three times, and its control once.
 
 **Left.** A topic with which a member returns only after that commit, and after `accept-new`, counts as new.

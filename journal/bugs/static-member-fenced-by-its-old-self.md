@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `KafkaMembersTest.aRestartedStaticMemberFencesItsOldSelfAndNotTheOtherWayRound`.
+**Tests.** `KafkaMembersTest.aRestartedStaticMemberFencesItsOldSelfAndNotTheOtherWayRound`. alarms/01 passed three times, and its control once.

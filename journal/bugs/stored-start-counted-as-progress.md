@@ -10,7 +10,7 @@
 
 **Cost.** A field in each offset.
 
-**Tests.** `KafkaStartsTest.startThatIsStoredInAnEmptiedPartitionIsNoProgress`.
+**Tests.** `KafkaStartsTest.startThatIsStoredInAnEmptiedPartitionIsNoProgress`. kafka/04 passed three times, and its control once.
 
 **Left.** reports/88 has no fix. A group that first met an empty topic and never commits starts there again, and fails once that has expired. Apache Kafka starts it at the end.
 Take a dashboard that reads ten records and leaves, and a biller that fetches the same ten, fails on the first and leaves. Both use `latest`, and send the same bytes, since no request says whether a consumer ever commits.

@@ -144,6 +144,19 @@ final class KafkaLossesTest extends Story {
         await(() -> hasRecords(fetch(successor, survivor, 0).get(0)));
     }
 
+    /** Its fetch is that of a consumer without a group. */
+    @ExpectedToFail
+    void norDoesOneOfWhichTheBackupKnowsNothing() {
+        start(6, 2, 20, 1);
+        var copies = backUp();
+        var consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        assertThat(commitFromOutside(consumer, changes.name())).isEqualTo(Errors.NONE);
+        restore(copies, Duration.ZERO);
+        put();
+
+        assertThat(fetch(consumer, node(0), 0)).as(ExpectedToFail.SYMPTOM).noneMatch(KafkaLossesTest::hasRecords);
+    }
+
     /** No group knows the consumer. The partition in which it has read a lost record is the slower to answer. */
     @Test
     void errorOfOnePartitionComesBeforeTheNewerRecordsOfAnother() {
@@ -239,7 +252,10 @@ final class KafkaLossesTest extends Story {
     }
 
     private Errors commitFromOutside(String topic) {
-        var kafka = new SimKafkaClient(cluster, cluster.newHost("job"));
+        return commitFromOutside(new SimKafkaClient(cluster, cluster.newHost("job")), topic);
+    }
+
+    private Errors commitFromOutside(SimKafkaClient kafka, String topic) {
         var request = new OffsetCommitRequestData()
                 .setGroupId(GROUP)
                 .setTopics(List.of(new OffsetCommitRequestTopic()

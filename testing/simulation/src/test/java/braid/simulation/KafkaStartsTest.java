@@ -220,6 +220,19 @@ final class KafkaStartsTest extends Story {
         resume();
     }
 
+    @ExpectedToFail
+    void soDoesOneWhoseOwnNodeHasDiedToo() {
+        fetchFiveAndLoseAllReplicas(() -> cluster.nodes.stream()
+                .filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour()))
+                .toList()
+                .forEach(node -> node.host.kill()));
+
+        List<Errors> answers = tryCommit(TOPIC, "", 0, 5);
+        resume();
+        assertThat(answers.get(0)).isEqualTo(Errors.NONE);
+        assertThat(answers.get(1)).as(ExpectedToFail.SYMPTOM).isEqualTo(Errors.NONE);
+    }
+
     /** It may have moved on to the beginning that it was told, past expired records. */
     @Test
     void guardedMemberThatHasAskedForTheBeginningSinceMustWait() {
