@@ -19,3 +19,6 @@ A node keeps about 130 bytes for each client and partition, up to a sixtieth of 
 
 **With stock clients.** Java's, librdkafka 2.0 and kafka-python committed after each poll, under load, while two of six nodes were killed. In four runs, all 12 on a surviving node kept committing, and 10 of the 12 on a killed one.
 The other two were guarded kafka-python consumers, which always hung before. They went on once the nodes were back. No program got an error.
+
+An independent test then killed all three replicas and the consumers' nodes. Java's `commitSync` timed out after 60 s in 8 of 8, where 0.6.0 went on slowly. Acknowledging such a commit and keeping the last proven offset would spare that.
+But `committed()` would then go back, and librdkafka, which does not commit an offset twice, would get a false expiry in a partition that stays quiet. So the wait stays, and `KafkaStartsTest.soDoesOneWhoseOwnNodeHasDiedToo` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A status listed only partitions with an offset or a member.
 
-**Fix.** The group's record says when its members got each topic. A partition without an offset lags by the records since. A stopped group shows all partitions of its topics.
+**Fix.** The group's record says when its members got each topic. A partition without an offset lags by the records since. The first fix also counted a topic that the group had left without an offset, and an independent test got a false alarm. Such a topic is now marked, and left out. A stopped group shows all partitions of its topics.
 
 **Cost.** One more count for each such partition. Until a group of an earlier release is next stored, its lag there is unknown.
 

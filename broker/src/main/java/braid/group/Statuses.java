@@ -151,9 +151,13 @@ final class Statuses {
     /** Returns the topics whose every partition a group resumes in, each with the millisecond when it got them, or 0 if that is unknown. */
     private static Map<String, Long> owedFrom(KafkaGroup group) {
         Map<String, Long> topics = new HashMap<>();
+        Set<String> committed = new HashSet<>();
+        group.offsets().forEach(each -> committed.add(each.feed()));
         for (int i = 0; i < group.begun().size(); i++) {
             if (i >= group.givenAt().size()) {
-                topics.put(group.begun().get(i), 0L);
+                if (committed.contains(group.begun().get(i))) {
+                    topics.put(group.begun().get(i), 0L);
+                }
             } else if (group.givenAt().get(i) > 0) {
                 topics.put(group.begun().get(i), group.givenAt().get(i));
             }

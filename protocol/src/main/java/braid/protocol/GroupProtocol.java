@@ -420,7 +420,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param forgottenBefore unused: it keeps the place of a field that earlier releases stored
      * @param countsAsLost whether it was refused while it might be a lost group, and has committed no progress
      * @param givenAt for each of {@code begun}, the millisecond of the stamps from which its records are the members' to read, or 0 if the
-     *     group's consumers choose their partitions. Empty if that is not known
+     *     group's consumers choose their partitions, or have left the topic without an offset. Empty if that is not known
      * @param doubt the coordinator keeps it too
      */
     @Tag(191)

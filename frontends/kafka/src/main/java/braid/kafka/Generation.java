@@ -3,6 +3,7 @@ package braid.kafka;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaChecks.Reached;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -40,7 +42,10 @@ record Generation(
         }
     }
 
-    /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}. */
+    /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}.
+     *
+     * @param isLeft whether no member had the topic in the last assignment
+     */
     record Beginning(
             String topic,
             long millis,
@@ -48,7 +53,8 @@ record Generation(
             long lastJoinMillis,
             long silentShards,
             long lostFrom,
-            List<Reached> reached) {
+            List<Reached> reached,
+            boolean isLeft) {
         static Beginning of(String topic, JoinPoint moment, int generation) {
             return new Beginning(
                     topic,
@@ -57,17 +63,29 @@ record Generation(
                     moment.lastJoinMillis(),
                     moment.silentShards(),
                     0,
-                    moment.reached());
+                    moment.reached(),
+                    false);
         }
 
         /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
         Beginning ended() {
-            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom, reached);
+            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom, reached, isLeft);
+        }
+
+        Beginning left(boolean left) {
+            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, left);
         }
 
         Beginning withLossAfter(long stamp) {
             return new Beginning(
-                    topic, millis, generation, lastJoinMillis, silentShards, Math.min(stamp, lostAfter()) + 1, reached);
+                    topic,
+                    millis,
+                    generation,
+                    lastJoinMillis,
+                    silentShards,
+                    Math.min(stamp, lostAfter()) + 1,
+                    reached,
+                    isLeft);
         }
 
         /** Returns {@link GroupTicket#lostAfter} as it was when a consumer found the group stopped. */
@@ -96,9 +114,11 @@ record Generation(
     }
 
     /** Returns what a group's record says of its topics. One without a protocol has never had a member. */
-    static List<Long> givenAt(String protocolType, Collection<Beginning> beginnings) {
+    static List<Long> givenAt(String protocolType, Collection<Beginning> beginnings, Collection<KafkaOffset> offsets) {
+        Set<String> committed = offsets.stream().map(KafkaOffset::feed).collect(Collectors.toSet());
         return beginnings.stream()
-                .map(each -> protocolType.isEmpty() ? 0 : each.givenAt())
+                .map(each ->
+                        protocolType.isEmpty() || (each.isLeft && !committed.contains(each.topic)) ? 0 : each.givenAt())
                 .toList();
     }
 

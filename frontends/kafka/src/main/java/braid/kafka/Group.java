@@ -8,6 +8,7 @@ import braid.kafka.Generation.Beginning;
 import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
+import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
@@ -155,8 +156,8 @@ final class Group {
         return List.copyOf(beginnings.keySet());
     }
 
-    List<Long> givenAt() {
-        return Generation.givenAt(protocolType, beginnings.values());
+    List<Long> givenAt(Collection<KafkaOffset> offsets) {
+        return Generation.givenAt(protocolType, beginnings.values(), offsets);
     }
 
     boolean hasBegun(String topic) {
@@ -247,6 +248,8 @@ final class Group {
         member.syncing = answer;
         if (id.equals(leader)) {
             members.values().forEach(each -> assign(each, assignments.getOrDefault(each.id(), Bytes.EMPTY)));
+            Set<String> topics = assignedByTopic().keySet();
+            beginnings.replaceAll((topic, beginning) -> beginning.left(!topics.contains(topic)));
             saveThen(() -> {
                 phase = Phase.STABLE;
                 for (Member each : List.copyOf(members.values())) {

@@ -65,7 +65,7 @@ final class StopCheck {
                                     false,
                                     0,
                                     !record.hasProgress(),
-                                    Generation.givenAt(state.protocolType(), state.beginnings()));
+                                    Generation.givenAt(state.protocolType(), state.beginnings(), record.offsets()));
                             return caller.client.call(new WriteKafkaGroup(group, doubted, ticket, true));
                         }));
     }

@@ -304,7 +304,7 @@ final class StoredGroup {
                 false,
                 0,
                 group.wasDoubted() && offsets.values().stream().noneMatch(KafkaOffset::isProgress),
-                group.givenAt());
+                group.givenAt(offsets.values()));
     }
 
     private long bytes() {

@@ -301,7 +301,7 @@ final class GroupCommand {
     }
 
     private static String label(GroupView group, GroupView.Stream stream) {
-        return (group.feeds().size() > 1 ? stream.feed() + "/" : "")
+        return (group.feeds().equals(List.of(stream.feed())) ? "" : stream.feed() + "/")
                 + (stream.stream() == View.WHOLE_FEED ? "all" : stream.stream());
     }
 

@@ -225,7 +225,11 @@ final class KafkaStartsTest extends Story {
         fetchFiveAndLoseAllReplicas(() -> cluster.nodes.stream()
                 .filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour()))
                 .toList()
-                .forEach(node -> node.host.kill()));
+                .forEach(node -> {
+                    node.host.kill();
+                    node.restart();
+                    awaitHealth();
+                }));
 
         List<Errors> answers = tryCommit(TOPIC, "", 0, 5);
         resume();
@@ -419,6 +423,18 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(ADDED)).containsExactly(0L, 0L);
         join(TOPIC, ADDED, "later");
         assertThat(starts("later")).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicWithoutOffsetsLagsUnlessTheGroupHasGoneOnWithoutIt(boolean goesOn) {
+        leaveWithAQuietTopic();
+        if (goesOn) {
+            member = "";
+            join(TOPIC);
+        }
+
+        assertThat(lags()).hasSize(goesOn ? 2 : 4).allMatch(lag -> lag.changes() == 1);
     }
 
     @Test
