@@ -56,6 +56,9 @@ final class LagMeter {
 
     private static final int FEW_STRETCHES = 4;
 
+    /** A request leaves all streams uncounted after so long, since its client would give up and ask again, for ever. */
+    private static final long REQUEST_MICROS = 10_000_000;
+
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
             long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
@@ -81,9 +84,11 @@ final class LagMeter {
     private final Map<Place, CompletableFuture<Long>> oldestAfterBefore;
     private final Stretches stretches = new Stretches();
     private @Nullable CompletableFuture<Long> clocksCompared;
+    private long answerDue = Long.MAX_VALUE;
 
     LagMeter(NodeContext context) {
         this(context, waitingOnceForEachShard(context), null);
+        answerDue = context.loop().nowMicros() + REQUEST_MICROS;
     }
 
     LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable LagMeter previous) {
@@ -129,6 +134,10 @@ final class LagMeter {
         }
         return Futures.all(begun).thenCompose(measured -> {
             done.addAll(measured);
+            if (context.loop().nowMicros() > answerDue) {
+                Lag uncounted = new Lag(0, 0, "There was no time left to count the lag of this stream.");
+                all.subList(done.size(), all.size()).forEach(stream -> done.add(stream.with(uncounted)));
+            }
             if (done.size() == all.size()) {
                 return CompletableFuture.completedFuture(done);
             }

@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.client.Start;
 import static braid.model.ErrorCode.OVERLOADED;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,10 +115,10 @@ final class ReaderLimitsTest extends FrontendFixture {
                 .ok();
     }
 
-    /** Opens a reader of every stream, and leaves it open. */
+    /** Opens a reader of every stream, and leaves it open. One from the earliest change would block until it is served. */
     private static boolean isServed(BraidClient client) {
         Reader reader = client.reader(
-                ReadOptions.feed("wide").streams(IntStream.range(0, STREAMS).toArray()));
+                ReadOptions.feed("wide").from(Start.latest()).streams(IntStream.range(0, STREAMS).toArray()));
         for (int answered = 0; answered < STREAMS; ) {
             answered += reader.poll(Duration.ofMillis(50)) == null ? 0 : 1;
             BraidException obstacle = reader.obstacle();
