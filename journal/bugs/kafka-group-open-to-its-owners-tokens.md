@@ -13,3 +13,5 @@
 **Test.** Three cases of `HiddenFeedsTest`, and `KafkaSecurityTest.tokensWithDifferentTopicsShareAGroupAndDeleteOnlyTheirOwnOffsets` with stock clients. They were not run without the fix.
 
 **Left.** A token that may use a group can see its other topics' names and offsets in its record.
+
+**A regression.** The first fix also counted topics that the group had only been assigned. An independent test found that one subscription to a write-only topic then kept a token from dropping its own group. Only offsets and present members count now.

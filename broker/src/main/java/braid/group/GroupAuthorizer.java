@@ -14,7 +14,6 @@ import braid.protocol.GroupProtocol.ToGroup;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,10 +99,7 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
     }
 
     private List<String> feedsOf(@Nullable GroupRecord group) {
-        return group == null
-                ? List.of()
-                : Stream.concat(group.summary(request.group()).feeds().stream(), group.kafka().begun().stream())
-                        .toList();
+        return group == null ? List.of() : group.summary(request.group()).feeds();
     }
 
     private BraidException notAReader() {

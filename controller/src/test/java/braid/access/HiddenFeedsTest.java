@@ -170,6 +170,27 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(other.call(new ReadKafkaGroup("payroll")))).isTrue();
     }
 
+    @Test
+    void aTopicThatItsGroupWasOnlyAssignedDoesNotLockATokenOut() {
+        BraidClient team = readerOf("orders");
+        List<KafkaOffset> offsets = withOffsetsIn("orders").offsets();
+        world.await(make(
+                team,
+                new KafkaGroup(
+                        0,
+                        List.of(),
+                        offsets,
+                        Bytes.EMPTY,
+                        0,
+                        List.of("orders", "wages"),
+                        false,
+                        0,
+                        false,
+                        List.of(0L, 0L))));
+
+        world.await(team.groups().drop("free"));
+    }
+
     private KafkaGroup withOffsetsIn(String... topics) {
         List<KafkaOffset> offsets = Arrays.stream(topics)
                 .map(topic -> new KafkaOffset(

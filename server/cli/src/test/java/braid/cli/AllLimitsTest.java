@@ -35,7 +35,8 @@ final class AllLimitsTest extends SmallHeapFixture {
             List<String> tables = makeWideFeeds(patient);
             write(patient, tables);
             int groups = untilFull(patient, n -> patient.groups().checkpoints(groupName(n), WIDE, Start.earliest()));
-            int feeds = untilFull(patient, n -> patient.admin().createFeed(longName("more" + n), tables, Limits.STREAMS));
+            int feeds =
+                    untilFull(patient, n -> patient.admin().createFeed(longName("more" + n), tables, Limits.STREAMS));
             assertThat(groups).isGreaterThan(50);
             assertThat(feeds).isPositive();
 
