@@ -10,3 +10,6 @@
 a namesake with `CONFLICT` until they are dropped. Judging by the hashed names of dropped feeds lost, since a name can be dropped and then lost.
 
 **Test.** `LostFactsTest.theGroupOfALostFeedStaysToRefuseItsWorkersButThatOfADroppedOneGoes`. **Cost:** one small record for each recovery of the catalog.
+
+A tester of this fix found that a restore of only the catalog's nodes still swept them, since nothing was recorded until the next new id. Any id above
+the last that was handed out now counts as lost, so `Ids.Last` has become `LastIds` beside the catalog, with the same bytes. Test: `UnevenBackupTest`.

@@ -10,6 +10,7 @@ public record SkippedFeedIds(int after, int through) {
     /** Returns whether a feed that a current catalog lacks was lost, and not dropped. Tables are never dropped. */
     public static boolean isLost(int feed, Catalog catalog) {
         return feed <= Limits.TABLES
+                || feed > LastIds.in(catalog).feed()
                 || catalog.all(KIND, "").stream().anyMatch(ids -> ids.after < feed && feed <= ids.through);
     }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Kind;
+import braid.catalog.LastIds;
 import braid.catalog.Schema;
 import braid.catalog.SkippedFeedIds;
 import braid.link.Futures;
@@ -21,7 +21,6 @@ import braid.replication.ReplicaStatus;
 import braid.shard.Fences;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -30,27 +29,10 @@ import java.util.stream.IntStream;
  * still have changes and fences under them. So in each history the counts first move past all that can be in use.
  */
 public final class Ids {
-    private static final Kind<Last> LAST = new Kind<>("ids/", Last.class);
-
     /** Feeds' ids are plentiful, so they leap. The length is random, or two recoveries from one copy would leap alike. */
     private static final int LEAST_LEAP = 1 << 18;
 
     private static final int MOST_LEAP = 1 << 22;
-
-    /**
-     * Feeds are numbered after all possible tables, so they do not use up the ids that fit in a partition's.
-     *
-     * @param epoch of the catalog in which no higher id was known to be in use
-     * @param branch likewise, the number of its branch
-     */
-    private record Last(int table, int feed, long epoch, long branch) {
-        static final Last NONE = new Last(0, Limits.TABLES + 1, 0, 0);
-
-        boolean holdsFor(CatalogCopy catalog) {
-            return epoch == catalog.charter().epoch()
-                    && branch == catalog.branch().number();
-        }
-    }
 
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -71,7 +53,7 @@ public final class Ids {
      * the shard's when the shards were last asked.
      */
     static boolean mayClash(CatalogCopy catalog, ReplicaStatus replica) {
-        long asked = lastIn(catalog).epoch;
+        long asked = LastIds.in(catalog).epoch();
         Succession succession = Succession.of(catalog, replica.shard());
         return (asked != 0 || wereUsedUnasked(catalog))
                 && replica.shard() != Catalog.SHARD
@@ -85,18 +67,19 @@ public final class Ids {
     /** Releases up to 0.4.0 handed out ids after a recovery of the catalog without asking. Only the facts' stamps show that. */
     private static boolean wereUsedUnasked(CatalogCopy catalog) {
         return catalog.charter().epoch() != 0
-                && lastIn(catalog).epoch == 0
-                && catalog.factAt(LAST.key("")).stamp()
+                && LastIds.in(catalog).epoch() == 0
+                && catalog.factAt(LastIds.KIND.key("")).stamp()
                         > catalog.factAt(Schema.CHARTER.key("")).stamp();
     }
 
-    /** Notes which feeds a recovery of the catalog may lose, and keeps what the stamps show, since it gives all facts the same. */
+    /** Keeps what the stamps show through another recovery of the catalog, which gives all facts the same. */
     static void restate(Draft draft, CatalogCopy catalog) {
-        Last last = lastIn(catalog);
-        draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, Integer.MAX_VALUE));
+        LastIds last = LastIds.in(catalog);
         if (wereUsedUnasked(catalog)) {
             draft.put(
-                    LAST, "", new Last(last.table, last.feed, catalog.charter().epoch(), last.branch));
+                    LastIds.KIND,
+                    "",
+                    new LastIds(last.table(), last.feed(), catalog.charter().epoch(), last.branch()));
         }
     }
 
@@ -104,7 +87,7 @@ public final class Ids {
     public CompletableFuture<?> prepare() {
         long epoch = catalog.charter().epoch();
         long branch = catalog.branch().number();
-        if (lastIn(catalog).holdsFor(catalog)) {
+        if (LastIds.in(catalog).holdsFor(catalog)) {
             return completedFuture(null);
         } else if (!catalog.charter().formed()) { // It may not know its shards yet, and would ask none.
             return CompletableFuture.failedFuture(justRecovered());
@@ -119,36 +102,36 @@ public final class Ids {
                                     + Futures.cause(error).getMessage());
                 })
                 .thenCompose(answers -> editor.edit(draft -> {
-                    Last last = lastIn(catalog);
+                    LastIds last = LastIds.in(catalog);
                     if (!last.holdsFor(catalog)
                             && catalog.charter().epoch() == epoch
                             && catalog.branch().number() == branch) {
-                        int table = answers.stream().mapToInt(LastTable::table).reduce(last.table, Math::max);
-                        long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed, Math::max)
+                        int table = answers.stream().mapToInt(LastTable::table).reduce(last.table(), Math::max);
+                        long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed(), Math::max)
                                 + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
-                        Last leapt = new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch, branch);
-                        draft.put(LAST, "", leapt);
-                        draft.put(SkippedFeedIds.KIND, last.feed, new SkippedFeedIds(last.feed, leapt.feed));
+                        LastIds leapt = new LastIds(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch, branch);
+                        draft.put(LastIds.KIND, "", leapt);
+                        draft.put(SkippedFeedIds.KIND, last.feed(), new SkippedFeedIds(last.feed(), leapt.feed()));
                     }
                 }));
     }
 
     public int nextTable(Draft draft) {
-        Last last = prepared();
-        if (last.table >= Limits.TABLES) {
+        LastIds last = prepared();
+        if (last.table() >= Limits.TABLES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
         }
-        draft.put(LAST, "", new Last(last.table + 1, last.feed, last.epoch, last.branch));
-        return last.table + 1;
+        draft.put(LastIds.KIND, "", new LastIds(last.table() + 1, last.feed(), last.epoch(), last.branch()));
+        return last.table() + 1;
     }
 
     public int nextFeed(Draft draft) {
-        Last last = prepared();
-        if (last.feed == Integer.MAX_VALUE) {
+        LastIds last = prepared();
+        if (last.feed() == Integer.MAX_VALUE) {
             throw new BraidException(ErrorCode.TOO_LARGE, "The cluster has used up its ids for feeds.");
         }
-        draft.put(LAST, "", new Last(last.table, last.feed + 1, last.epoch, last.branch));
-        return last.feed + 1;
+        draft.put(LastIds.KIND, "", new LastIds(last.table(), last.feed() + 1, last.epoch(), last.branch()));
+        return last.feed() + 1;
     }
 
     /** A leader that has the new epoch takes no more writes for a lost table, and its next entry follows those that it took. Its era must be on record first, or it would pass for one that was not asked. */
@@ -161,16 +144,12 @@ public final class Ids {
                 .thenApply(closed -> new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers())));
     }
 
-    private Last prepared() {
-        Last last = lastIn(catalog);
+    private LastIds prepared() {
+        LastIds last = LastIds.in(catalog);
         if (!last.holdsFor(catalog)) {
             throw justRecovered();
         }
         return last;
-    }
-
-    private static Last lastIn(Catalog catalog) {
-        return Objects.requireNonNullElse(catalog.get(LAST, ""), Last.NONE);
     }
 
     private static BraidException justRecovered() {

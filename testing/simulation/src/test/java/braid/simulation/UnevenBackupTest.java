@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** The catalog's folders were copied before a table was made, and the other replica set's after it was written. */
 final class UnevenBackupTest extends Story {
+    private static final int GROUPS = 6;
+
     @BeforeEach
     void restoreFoldersOfTwoMoments() {
         start(6, 2, 20, 1);
@@ -24,6 +27,10 @@ final class UnevenBackupTest extends Story {
         world.await(cluster.operator.admin().createTable("payroll", 20));
         for (int i = 0; i < 20; i++) {
             world.await(cluster.operator.writer().put("payroll", "key" + i, "wage"));
+        }
+        world.await(cluster.operator.admin().createFeed("wages", List.of("orders"), 1));
+        for (int i = 0; i < GROUPS; i++) {
+            world.await(cluster.operator.groups().checkpoint("team" + i, "wages", 0, Start.latest()));
         }
         folders.addAll(backUp().subList(3, 6));
         cluster.nodes.forEach(node -> node.host.kill());
@@ -44,6 +51,17 @@ final class UnevenBackupTest extends Story {
 
         assertThat(read(ReadOptions.feed("menu").from(Start.earliest()).untilNow()))
                 .isEmpty();
+    }
+
+    @Test
+    void noGroupOfALostFeedStartsAnewInSilence() {
+        world.await(cluster.operator.admin().createFeed("wages", List.of("orders"), 1));
+
+        assertThat(world.await(cluster.operator.groups().list())).isNotEmpty();
+        for (int i = 0; i < GROUPS; i++) {
+            var start = cluster.operator.groups().checkpoint("team" + i, "wages", 0, Start.latest());
+            assertThatThrownBy(() -> world.await(start)).hasMessageMatching(".*(is stopped|belongs to another feed).*");
+        }
     }
 
     @Test
