@@ -16,3 +16,5 @@ An opening that misses its fetch is watched. If it succeeds, that client's next 
 300 ms between nodes a hold of 4 s was too short. With 400 ms and a new connection, the test's first value, the simulated client gave up its request after 5 s; stock clients wait 30 s.
 
 **Test.** `StarvedPartitionsTest`: nine of its ten cases failed before.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

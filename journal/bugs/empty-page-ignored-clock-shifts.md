@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ReaderDatesTest`.
+
+**Seen.** The script passed 1 of 1.

@@ -11,3 +11,5 @@
 **Cost.** A small register for each of a shard's last 256 such groups. Older ones are forgotten.
 
 **Test.** `EpochsTest.raisedEpochsKeepRisingAcrossDrops`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

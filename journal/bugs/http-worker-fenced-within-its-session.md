@@ -11,3 +11,5 @@
 **Cost.** One message for a page that took over 0.25 s, and no write.
 
 **Test.** `WorkersInTouchTest.anHttpWorkerHasItsWholeSessionAfterAPageThatWaited`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

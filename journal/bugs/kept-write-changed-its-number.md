@@ -11,3 +11,5 @@
 **Cost.** About a dozen bytes and one look-up for each batch.
 
 **Test.** `RenumberedWriteTest`.
+
+**Seen.** The script passed once, and its control once. In four more runs its set-up got no write to the cut-off leader.

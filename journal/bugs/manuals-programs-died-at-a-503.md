@@ -10,3 +10,5 @@
 The test of two workers fails at once, with their errors, if one ends.
 
 **Test.** `ManualTest.aPythonProgramGoesOnAfterARetryableRefusalAndALostConnection`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

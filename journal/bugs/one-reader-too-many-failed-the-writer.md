@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `SubscriptionLimitTest.aReaderBeyondItsConnectionsLimitWaitsAndFailsNoOther`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

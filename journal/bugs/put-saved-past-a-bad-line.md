@@ -11,3 +11,5 @@
 **Cost.** A bad file is reported only once the cluster has answered.
 
 **Test.** `LoaderTest.aLineThatAPinnedTableRefusesIsABadLine` and `PatientPutTest.putTimesOutThoughItsPipeStaysOpen`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

@@ -11,3 +11,5 @@
 **Cost.** A group can exceed 1 MiB by its seats. The shard's quota still holds.
 
 **Test.** `WorkersInTouchTest.aFullGroupCanBeReadAndLeftAfterAResize`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

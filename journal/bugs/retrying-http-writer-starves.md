@@ -8,5 +8,7 @@
 body at once, into the room that it has freed.
 
 **Fix.** None was tried, for lack of time. Large bodies would have to wait their turn in their sockets, as Kafka's do.
+A later session weighed two ways, and built neither. Whole bodies that wait in memory take the very room that they wait for. A turn that is given before the body is read
+lets one slow upload hold up all others, and ends the prompt 429 that the manual promises and `HttpNeighboursTest` checks.
 
 **Test.** The known issue `retrying-http-writer-starves`.

@@ -11,3 +11,5 @@
 **Cost.** One request for each join. A client that only administers still knows only its seeds, but its calls fail aloud.
 
 **Test.** `WorkersInTouchTest.aSpareWorkerOutlivesTheOnlyNodeThatItNamed`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

@@ -11,3 +11,5 @@
 **Cost.** `obstacle()` is not null for a moment at each hand-off.
 
 **Test.** `WaitingTailTest.tailSaysWhatItWaitsForInAHealthyCluster`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

@@ -9,3 +9,5 @@
 **Fix.** A page with changes also ends when each stream is at its end or waits at a hand-off. It costs nothing.
 
 **Test.** `StarvedStreamsTest.aPageUntilNowDoesNotHoldItsChangesForAStreamThatWaitsAtAHandOff`.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

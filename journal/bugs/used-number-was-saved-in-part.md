@@ -12,3 +12,5 @@ and so would fail with a shard that it does not write to. That was not built: it
 **Cost.** None.
 
 **Test.** `WritingTest.aNumberedRequestIsSavedOnceThroughAnyNodes` for the message. `UsedNumberTest` is expected to fail.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.

@@ -15,3 +15,5 @@ A stream that fails before the coordinator calls it silent delays a page by 0.4 
 **Test.** `StarvedStreamsTest` and `UnopenedStreamTest`. The quiet prefix has only the script `groups/10`.
 
 **Left.** A page that is full at once can still come before a slower stream's `CURSOR_EXPIRED`. Nothing is skipped. Waiting would cost each full page the opening of all streams.
+
+**Seen.** Each of the tester's scripts passed 3 of 3, and its control once.
