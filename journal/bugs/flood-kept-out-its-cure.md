@@ -12,6 +12,6 @@ The first attempt gave all who shared a turn the same ticket. `LateOrdersTest` s
 
 **Cost.** A count by type for each request.
 
-**Test.** `FloodTest`. Its four cases failed first; the last was then rewritten to hold its questions open, and not run without the fix again. No case revokes a token.
+**Test.** `FloodTest`. Its four cases fail without the fix. No case revokes a token.
 
 **Left.** Thousands of connections with few requests each still compete with the operator as equals, and so do the HTTP callers of one token, who share a connection.

@@ -10,7 +10,7 @@
 
 **Cost.** Tokens with no topic in common cannot share a group. Two owners cannot go on sharing a group from before security.
 
-**Test.** Three cases of `HiddenFeedsTest`, and `KafkaSecurityTest.tokensWithDifferentTopicsShareAGroupAndDeleteOnlyTheirOwnOffsets` with stock clients. They were not run without the fix.
+**Test.** Three cases of `HiddenFeedsTest`, and `KafkaSecurityTest.tokensWithDifferentTopicsShareAGroupAndDeleteOnlyTheirOwnOffsets` with stock clients. The first three fail with the checks switched off.
 
 **Left.** A token that may use a group can see its other topics' names and offsets in its record.
 

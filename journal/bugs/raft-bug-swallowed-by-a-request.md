@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `BugUnderARequestTest`, which was not run without the fix.
+**Test.** `BugUnderARequestTest`, which fails without the stop.
 
 **Left.** An entry that fails to apply still ends each of its replicas' nodes, at every start. None is known, and the fuzzing of stored values found none. Setting one replica aside was not tried.

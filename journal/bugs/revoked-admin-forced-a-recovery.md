@@ -10,6 +10,6 @@
 
 **Cost.** Recovering a secured catalog takes one more step, on a node's host. The audit and the known issues' rig take it too.
 
-**Test.** `LaggingNodeTest.aRevokedAdminForcesNoRecoveryOnANodeThatHasNotHeard`, `SuspendedTokensTest.aSuspendedAdminForcesNoRecovery`. Both were written with the fix, and not run without it.
+**Test.** `LaggingNodeTest.aRevokedAdminForcesNoRecoveryOnANodeThatHasNotHeard`, `SuspendedTokensTest.aSuspendedAdminForcesNoRecovery`. Both fail with the check switched off.
 
 **Left.** Such a token still gets the status, metrics and a recovery's preview there.
