@@ -107,7 +107,10 @@ public final class GroupOptions {
         return this;
     }
 
-    /** Finishes once the worker's streams have given every write that was acknowledged before it joined. */
+    /**
+     * Finishes once the worker's streams have given every write that was acknowledged before it joined, and every other
+     * worker that has a stream has been heard since.
+     */
     public GroupOptions untilNow() {
         reading.untilNow();
         return this;

@@ -24,7 +24,7 @@ public final class SeekOptions {
 
     /**
      * Moves to earliest, latest or a time, or to just after cursors. A stream's cursor moves only that stream. Anything
-     * else, also a cursor of the whole feed or of a partition, moves every stream unless one is named.
+     * else, also a cursor of the whole feed, moves every stream unless one is named. A partition's cursor is refused.
      */
     public static SeekOptions to(Start start) {
         return new SeekOptions(start, -1);
