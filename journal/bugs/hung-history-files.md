@@ -12,3 +12,5 @@ over and status, `/ready`, the doctor and `safe-to-stop` follow. While reads han
 **Test.** `HungHistoryTest`, seen to fail without the fix. The simulated disk can now stall some workers only.
 
 **Cost.** The hand-over takes 5 s, not the journal's 1 s, since a history job can honestly take a second on a busy machine.
+
+A tester of this fix made all three nodes unready with calls of 100 to 300 ms, since one job makes dozens. Each call now counts as progress (`WatchedWorkerTest`).

@@ -33,6 +33,7 @@ public final class Archive {
     private static final int MAX_WAITING_READS = 4096;
 
     private final Host host;
+    private final Disk disk;
     private final Supplier<Dates> dates;
     private final RunningClock clock;
     private final int windowsPerFile;
@@ -49,11 +50,12 @@ public final class Archive {
     public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes, Supplier<Dates> dates) {
         check(windowsPerFile >= 1 && windowsPerFile <= MAX_WINDOWS_PER_FILE, "windows per file", windowsPerFile);
         this.host = host;
+        this.disk = WatchedWorker.watching(host.disk());
         this.dates = dates;
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
-            readers.add(new HistoryReader(host.disk(), visits, bytesRead, readAheadBytes / READERS, host.heapBytes()));
+            readers.add(new HistoryReader(disk, visits, bytesRead, readAheadBytes / READERS, host.heapBytes()));
         }
     }
 
@@ -117,7 +119,7 @@ public final class Archive {
     }
 
     Disk disk() {
-        return host.disk();
+        return disk;
     }
 
     int windowsPerFile() {
