@@ -139,7 +139,7 @@ public final class Shard implements StateMachine {
     /** Returns the stamp of the last change in the log, applied or not: any of them may have been acknowledged. */
     public long lastLoggedChange() {
         return replica.unapplied().stream()
-                .filter(entry -> hasChanges(commandOf(entry)))
+                .filter(entry -> mayAddChanges(commandOf(entry)))
                 .mapToLong(Entry::stamp)
                 .max()
                 .orElseGet(logs::lastStamp);
@@ -168,6 +168,13 @@ public final class Shard implements StateMachine {
                     "A shard's log has an entry in a format that no release up to this one writes (%s). A build from between two releases may have made the data folder."
                             .formatted(unknown.getMessage()));
         }
+    }
+
+    /** No leader has dropped the repeats from an {@link Append}. */
+    private boolean mayAddChanges(@Nullable Command command) {
+        return command instanceof Append append
+                ? append.batches().stream().anyMatch(batch -> batch.number() > sessions.lastNumberOf(batch.session()))
+                : hasChanges(command);
     }
 
     private static boolean hasChanges(@Nullable Command command) {

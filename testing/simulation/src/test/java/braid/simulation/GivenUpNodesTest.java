@@ -1,5 +1,12 @@
 package braid.simulation;
 
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Command;
+import braid.shard.Shard;
+import braid.model.ChangeFormat;
+import braid.model.PartitionIds;
+import braid.wire.Bytes;
+import braid.wire.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
@@ -84,6 +91,35 @@ final class GivenUpNodesTest extends Story {
         pass(20);
 
         assertThat(stops).isEmpty();
+    }
+
+    @Test
+    void aNodeRejoinsWhoseLogEndsInARepeatOfAKeptBatch() {
+        start(3, 1, 20, 1);
+        ByteWriter change = new ByteWriter();
+        change.writeVarint(PartitionIds.of(cluster.createTable("others", 1, "").id(), 0));
+        ChangeFormat.write(change, Bytes.utf8("key"), Bytes.EMPTY, List.of());
+        SimNode leader = leaderOf(0);
+        Shard shard = SimCluster.shardOn(leader, 0);
+        Batch batch = new Batch(0, 1, shard.closedStamp(), 1, 0, change.view(), false);
+        Runnable append = () -> {
+            var unused = shard.submit(new Command.Append(List.of(batch)));
+        };
+        leader.host.loop().execute(append);
+        pass(1);
+        SimNode survivor = followerOf(0);
+        cluster.nodes.stream().filter(node -> node != leader).forEach(node -> node.host.crash());
+        leader.host.loop().execute(append);
+        pass(1);
+        leader.host.crash();
+        survivor.restart();
+        pass(5);
+        world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
+
+        cluster.nodes.forEach(SimNode::startIfDown);
+        pass(10);
+
+        assertThat(cluster.nodes).allMatch(SimNode::isRunning);
     }
 
     private List<Throwable> writeAfterARecoveryThatIsDatedAhead() {
