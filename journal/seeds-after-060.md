@@ -27,6 +27,6 @@ It fails in `RivalHistories` on 8306f7df and passes on f291f946. That shows no f
 On 8306f7df one side recovers only the catalog, and the other only shards 1 and 2, on node 4. After they meet, `LostRecoveries`
 gives the catalog the records of those two recoveries, and nodes 3 and 5 copy the shards from node 4. Then every replica of both
 shards is set aside, and a minute later they have no leader although all nodes are up. So it is an outage of the product.
-Why they are set aside is not traced, nor whether 0.6.0 does the same.
+It has since been [traced and fixed](bugs/unformed-catalog-asked-no-shard.md).
 
 `RivalHistories` alone passed on f291f946 for the 725 seeds from 61100000, of which 201 had two recoveries.

@@ -4,8 +4,8 @@
 
 **Cause.** A shard that noticed no copy counts as restored at its own last cold start, which may be the founding. The preview showed the latest of all shards' points.
 
-**Fix.** The preview uses the record's rule, and shows the earliest.
+**Fix.** The preview uses the record's rule, and shows the earliest. Where some shards have restarted, one that has run since its log began is spared: disks that go back must start anew.
 
 **Test.** `AnnouncementTest`.
 
-**Left.** Such shards still count, since they may have been rolled back. Comparing stamps would be a guess by clocks.
+**Left.** Shards with an earlier cold start still count, since they [may have been rolled back](../lookalikes.md). Comparing stamps would be a guess by clocks.

@@ -1,15 +1,15 @@
 package braid.simulation;
 
-import braid.protocol.WriteProtocol.Batch;
-import braid.shard.Command;
-import braid.shard.Shard;
-import braid.model.ChangeFormat;
-import braid.model.PartitionIds;
-import braid.wire.Bytes;
-import braid.wire.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
+import braid.model.ChangeFormat;
+import braid.model.PartitionIds;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Command;
+import braid.shard.Shard;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
