@@ -106,8 +106,6 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [workers-errors](workers-errors.md) | An HTTP worker's errors come from its coordinator |
 | [writers-positions](writers-positions.md) | Writers remember a position, and producers their history |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
-| [bugs/](bugs/README.md) | One file for each bug |
-| [runs/](runs) | Reports of runs on many machines |
 | [closed-ends](closed-ends.md) | When one shard's age holds for another's changes |
 | [drawn-histories](drawn-histories.md) | A history's id is drawn, and its folders are known |
 | [flaky-tests](flaky-tests.md) | Tests that failed now and then |
@@ -118,3 +116,15 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [stopping-every-kind-of-group](stopping-every-kind-of-group.md) | One rule stops every kind of group |
 | [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |
 | [fixes-after-060](fixes-after-060.md) | The bug fixes after 0.6.0 |
+| [account-of-the-round](account-of-the-round.md) | What became of each known bug of 0.6.0 |
+| [asking-around](asking-around.md) | Nodes ask around after a silence |
+| [commits-in-an-outage](commits-in-an-outage.md) | A commit in an outage needs a witness |
+| [compared-logs](compared-logs.md) | Logs are compared before they are matched |
+| [debezium-copy-position](debezium-copy-position.md) | Where the Debezium copy resumes, and how it takes a new snapshot |
+| [late-parts](late-parts.md) | What an intake does with a part that is late |
+| [lookalikes](lookalikes.md) | Runs that no node can tell apart |
+| [oldest-first](oldest-first.md) | Every stream gets its turn |
+| [rights-that-end](rights-that-end.md) | Rights that must end when the catalog cannot say so |
+| [unnamed-rollbacks](unnamed-rollbacks.md) | Why a Kafka consumer cannot be told of a rollback that nobody names |
+| [bugs/](bugs/README.md) | One file for each bug |
+| [runs/](runs) | Reports of runs on many machines |

@@ -12,8 +12,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [added-node-returns-with-lost-replicas](added-node-returns-with-lost-replicas.md) | A node added after the backup returned with its lost replicas |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
 | [added-topic-skipped-kept-records](added-topic-skipped-kept-records.md) | A Kafka consumer that added a topic skipped its kept records if one had expired |
+| [agreeing-survivors-told-nobody](agreeing-survivors-told-nobody.md) | A recovery from two agreeing survivors stopped no group, and revived a token |
 | [aiokafka-hangs-in-stop](aiokafka-hangs-in-stop.md) | An aiokafka group stood still after faults, with no error |
+| [alarms-judged-by-other-rules](alarms-judged-by-other-rules.md) | No alert for held shards, an alarm that stayed, and a variable as a zone |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
+| [anchor-deleted-other-files](anchor-deleted-other-files.md) | A node deleted any file named `anchor.*` |
 | [announcement-admitted-a-newer-folder](announcement-admitted-a-newer-folder.md) | An announced restore admitted a newer folder |
 | [announcement-renumbered-sound-shards](announcement-renumbered-sound-shards.md) | An announcement voided the offsets of sound shards, and its preview hid that |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
@@ -23,6 +26,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [backup-without-an-anchor](backup-without-an-anchor.md) | A backup from after an upgrade on full disks was restored unnoticed |
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
+| [burst-of-groups-passed-the-room](burst-of-groups-passed-the-room.md) | A burst of groups, or growth in small steps, passed the heap's room |
+| [busy-partition-starved-a-fetch](busy-partition-starved-a-fetch.md) | One live partition starved a Kafka consumer's others |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
@@ -35,9 +40,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [clocks-set-in-turn-misdated](clocks-set-in-turn-misdated.md) | Clocks that were set right one after another misdated changes for five seconds more |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
+| [commit-beyond-the-end-stood](commit-beyond-the-end-stood.md) | A commit beyond the end, made in an outage, stood |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [commit-hid-why-a-worker-ended](commit-hid-why-a-worker-ended.md) | A commit said FENCED when the worker had ended for another reason |
 | [commit-to-a-lost-group](commit-to-a-lost-group.md) | A commit to a group that a restore had lost got NOT_FOUND |
+| [committing-worker-ignored-refusals](committing-worker-ignored-refusals.md) | A worker that committed often stayed on a cut-off node, and its commits never timed out |
+| [compaction-accepted-by-name](compaction-accepted-by-name.md) | A user's topic could be promised compaction by its name |
 | [complete-through-named-an-open-millisecond](complete-through-named-an-open-millisecond.md) | Changes came at a time that `complete_through` had covered |
 | [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
 | [connections-took-all-files](connections-took-all-files.md) | Idle connections used up the open files |
@@ -46,11 +54,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-committed-ahead-of-its-file](copy-committed-ahead-of-its-file.md) | The Debezium copy lost events at a Ctrl-C, and revived rows in a replay |
 | [copy-differed-silently](copy-differed-silently.md) | Three more ways in which the Debezium copy silently differed |
+| [copy-lost-a-row-whose-key-changed](copy-lost-a-row-whose-key-changed.md) | A restart of Connect lost a row whose key had changed |
 | [copy-lost-large-columns-under-a-new-key](copy-lost-large-columns-under-a-new-key.md) | The Debezium copy lost a large column when its row got a new key |
 | [copy-lost-values-of-some-types](copy-lost-values-of-some-types.md) | The Debezium copy lacked columns of some types, and had nulls for some values |
+| [copy-misplaced-an-empty-snapshot](copy-misplaced-an-empty-snapshot.md) | The Debezium copy misplaced a snapshot of an empty table |
 | [copy-mixed-tables-of-one-topic](copy-mixed-tables-of-one-topic.md) | The Debezium copy mixed the rows of two tables |
 | [copy-of-partitioned-table-stayed-stale](copy-of-partitioned-table-stayed-stale.md) | The Debezium copy of a partitioned table stayed at its snapshot |
 | [copy-of-unlogged-table-stayed-stale](copy-of-unlogged-table-stayed-stale.md) | The Debezium copy of an unlogged table stayed at its snapshot |
+| [copy-resumed-ahead-of-its-file](copy-resumed-ahead-of-its-file.md) | The Debezium copy skipped records after a power cut |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
 | [copy-without-rows-passed-a-migration](copy-without-rows-passed-a-migration.md) | A Debezium copy without rows took a table whose migration it had passed over |
 | [copy-wrong-for-five-more-sources](copy-wrong-for-five-more-sources.md) | The Debezium copy ran on with wrong rows in five more cases |
@@ -62,25 +73,31 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
 | [cut-read-behind-a-tunnel](cut-read-behind-a-tunnel.md) | A cut HTTP/1.0 read looked complete behind a tunnel |
 | [damage-passed-as-a-torn-write](damage-passed-as-a-torn-write.md) | On an only copy, damage to the journal's end passed as a torn write |
+| [damaged-journal-vouched](damaged-journal-vouched.md) | An empty disk and a damaged one elected a leader, and lost writes in silence |
 | [dead-kafka-member](dead-kafka-member.md) | A dead Kafka member blocked `group seek` and `group drop` for good |
 | [dead-shard-stalled-all-producers](dead-shard-stalled-all-producers.md) | One shard without a majority stalled idempotent Kafka producers that did not use it |
 | [dead-shard-stalled-healthy-partitions](dead-shard-stalled-healthy-partitions.md) | A shard without a majority stopped Kafka consumers in their healthy partitions, and one for good |
 | [dead-writers-batch-saved-later](dead-writers-batch-saved-later.md) | A dead writer's batch was saved behind its successor's |
 | [debezium-migrations](debezium-migrations.md) | The Debezium recipe's copy was silently wrong after a shift of keys or a migration |
 | [debezium-nulls-and-snapshots](debezium-nulls-and-snapshots.md) | The Debezium recipe saved defaults for NULL, and kept deleted rows |
+| [digits-of-a-locale-in-keys](digits-of-a-locale-in-keys.md) | A node with other digits made idempotent producers fail |
 | [doctor-missed-a-lost-checkpoint](doctor-missed-a-lost-checkpoint.md) | The doctor did not name a group that was stuck on a lost checkpoint |
 | [doctor-missed-hung-disks](doctor-missed-hung-disks.md) | The doctor did not know of hung disks |
 | [doctor-never-saw-wide-groups](doctor-never-saw-wide-groups.md) | `braid doctor` did not get to see 75 wide groups |
 | [down-shard-starved-a-worker](down-shard-starved-a-worker.md) | A shard that was down starved an HTTP worker's other streams |
 | [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
+| [dropped-layout-hid-an-expiry](dropped-layout-hid-an-expiry.md) | A dropped layout hid a group's expired checkpoint |
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
+| [empty-node-never-joined](empty-node-never-joined.md) | An empty node that the catalog needed never joined |
+| [empty-page-ignored-clock-shifts](empty-page-ignored-clock-shifts.md) | An empty page called a day too much complete |
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
 | [ended-mergers-kept-their-credit](ended-mergers-kept-their-credit.md) | After some short reads, a node's later readers were slow until it restarted |
+| [epochs-fell-across-a-drop](epochs-fell-across-a-drop.md) | Epochs fell across a drop, once the group had had a minimum |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
 | [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
@@ -94,8 +111,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [final-error-was-answered-as-an-offset](final-error-was-answered-as-an-offset.md) | A final error in OffsetFetch was answered as offset 0, or as no offset |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
+| [flink-skipped-in-an-empty-partition](flink-skipped-in-an-empty-partition.md) | A resumed Flink job skipped the expired records of a partition that had been empty |
 | [flood-evicted-plain-producers](flood-evicted-plain-producers.md) | A flood of plain Kafka producers was evicted, and saved twice |
 | [flood-jammed-the-links](flood-jammed-the-links.md) | A flood that fills the links between nodes stops all writes |
+| [flood-kept-a-voter-absent](flood-kept-a-voter-absent.md) | A voter that returned in a flood stayed absent |
+| [flood-kept-out-its-cure](flood-kept-out-its-cure.md) | A flood kept out a revocation, a lower retention, a seek and a drop |
 | [flood-without-acks-lost-records](flood-without-acks-lost-records.md) | A flood of Kafka producers with acks=0 lost records when they exited |
 | [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
@@ -111,7 +131,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [full-disk-filled-the-heap](full-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed full |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
+| [full-node-failed-its-probe](full-node-failed-its-probe.md) | A node at its limit of connections failed its liveness probe |
+| [garbled-kafka-state](garbled-kafka-state.md) | A garbled record of a Kafka group was an internal error |
 | [given-start-lost-in-a-failover](given-start-lost-in-a-failover.md) | A failover forgot the start that a Go client was given |
+| [given-up-nodes-outran-the-news](given-up-nodes-outran-the-news.md) | Given-up nodes acknowledged writes before they heard from the survivor |
 | [given-up-nodes-served-during-takeover](given-up-nodes-served-during-takeover.md) | Nodes that a recovery had given up served while it was unfinished |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
@@ -119,9 +142,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-started-behind-kept-records](group-started-behind-kept-records.md) | Under a limit of size, a new Kafka group was started behind kept records |
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
+| [groups-of-a-lost-feed-were-swept](groups-of-a-lost-feed-were-swept.md) | The groups of a feed that the catalog had lost were deleted, and then skipped |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [growth-taken-for-a-recovery](growth-taken-for-a-recovery.md) | A restart while one node grew to two recorded a forced recovery |
+| [guarded-commit-hung-in-an-outage](guarded-commit-hung-in-an-outage.md) | A guarded consumer could not commit in an outage |
 | [hand-off-hid-an-expiry](hand-off-hid-an-expiry.md) | A hand-off hid a stream's expiry from an HTTP worker |
+| [hang-up-ended-a-node](hang-up-ended-a-node.md) | An HTTP client that hung up during its token's check ended the node |
 | [hasty-trim-expired-a-cursor](hasty-trim-expired-a-cursor.md) | A trim without its note expires a cursor that has missed nothing |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
 | [healthy-with-one-copy](healthy-with-one-copy.md) | Status said healthy while shards had one copy |
@@ -130,25 +156,34 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-dropped-a-lost-page](http-worker-dropped-a-lost-page.md) | A group went on though its HTTP worker had been given a lost page |
+| [http-worker-fenced-within-its-session](http-worker-fenced-within-its-session.md) | An HTTP worker was fenced within its session |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
 | [hung-disk-filled-the-heap](hung-disk-filled-the-heap.md) | Rows kept growing behind a disk that stayed hung |
+| [hung-history-files](hung-history-files.md) | A disk that hung only for history files was called healthy |
 | [idle-cursor-expired-by-a-stale-note](idle-cursor-expired-by-a-stale-note.md) | An idle cursor expired because of another table's trim |
+| [idle-founder-stopped-the-restore](idle-founder-stopped-the-restore.md) | A founder without replicas that missed an announcement stopped the others |
 | [idle-kafka-partitions-were-polled](idle-kafka-partitions-were-polled.md) | An idle Kafka consumer polled each of its partitions |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [java-producer-failed-too-many-batches](java-producer-failed-too-many-batches.md) | After a forced recovery, a busy Java producer failed more batches than the manual says |
+| [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 (open for node-rdkafka) |
 | [journal-took-stray-files](journal-took-stray-files.md) | The journal destroyed an operator's files |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-earliest-trusted-stamps-for-age](kafka-earliest-trusted-stamps-for-age.md) | Kafka's `earliest` passed young records that had low stamps |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
+| [kafka-go-skips-without-a-group](kafka-go-skips-without-a-group.md) | kafka-go without a group skips expired records (open) |
+| [kafka-group-expired-at-a-lag-of-zero](kafka-group-expired-at-a-lag-of-zero.md) | A Kafka group expired while its lag was 0 |
+| [kafka-group-open-to-its-owners-tokens](kafka-group-open-to-its-owners-tokens.md) | A Kafka group was open to tokens without a right on its topics |
 | [kafka-group-stands-still-after-suspension](kafka-group-stands-still-after-suspension.md) | A librdkafka group that subscribed during an outage stands still afterwards |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafka-groups-notice-was-used-up](kafka-groups-notice-was-used-up.md) | A Kafka group's notice of a loss was used up, or never given |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
+| [kept-write-changed-its-number](kept-write-changed-its-number.md) | A write that a recovery kept had another sequence number, and its writer was not told |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-behind-many-moves](lag-behind-many-moves.md) | Counting an old group's lag exhausted the heap |
 | [lag-of-a-prefix-feed-caused-elections](lag-of-a-prefix-feed-caused-elections.md) | `group show` on a feed of many prefixes and streams caused elections |
@@ -165,17 +200,21 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [late-group-request](late-group-request.md) | A late copy of a drop, a seek or a commit undid what was done to a group since |
 | [late-http-order](late-http-order.md) | A late HTTP request dropped a feed that had been made anew |
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
+| [late-refusal-hit-another-offset](late-refusal-hit-another-offset.md) | A late refusal of one Kafka offset was given to another |
 | [latecomers-to-a-restore](latecomers-to-a-restore.md) | Latecomers to a restore |
 | [later-catalog-discarded](later-catalog-discarded.md) | A catalog that went on after its recovery was discarded, and a table with it |
+| [lean-credit-had-no-sum](lean-credit-had-no-sum.md) | Slow readers of many streams exhausted a heap |
 | [leap-expired-starts-by-time](leap-expired-starts-by-time.md) | After a leap of all clocks, starts by time failed for as long as the leap |
 | [left-out-revocation-discarded](left-out-revocation-discarded.md) | A left-out catalog was discarded with a revocation and a longer retention |
 | [left-out-setting-lost-after-two-recoveries](left-out-setting-lost-after-two-recoveries.md) | After two recoveries, a left-out catalog was discarded with a setting that only it had |
+| [librdkafka-could-not-parse-a-fetch](librdkafka-could-not-parse-a-fetch.md) | In an outage librdkafka could not parse the answer to a fetch |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
 | [lost-arrival-released-a-hand-off](lost-arrival-released-a-hand-off.md) | A giver's arrival in a lost history released a hand-off |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
+| [lost-group-was-called-new](lost-group-was-called-new.md) | The workers of a group that a restore had lost were told that it "is new" |
 | [lost-mark-hid-a-lost-end](lost-mark-hid-a-lost-end.md) | On an only copy, losing the mark hid the loss of the journal's end |
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
 | [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
@@ -185,6 +224,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lost-table-on-running-nodes](lost-table-on-running-nodes.md) | A lost table's changes lay on nodes that never stopped |
 | [lost-table-trimmed-unasked](lost-table-trimmed-unasked.md) | A recovery of the catalog lost a table, nothing named it, and retention deleted its changes |
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
+| [manuals-programs-died-at-a-503](manuals-programs-died-at-a-503.md) | The manual's HTTP programs ended at a retryable refusal |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
 | [mergers-credit-has-no-sum](mergers-credit-has-no-sum.md) | The credit of hundreds of mergers ended nodes |
@@ -193,23 +233,32 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [migration-not-noticed](migration-not-noticed.md) | The Debezium recipe's copy was wrong after a change of precision or of an enum |
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
+| [mirror-saved-its-token](mirror-saved-its-token.md) | A MirrorMaker saved its token in clear |
+| [mirror-stalled-with-only-warnings](mirror-stalled-with-only-warnings.md) | MirrorMaker stalled and said that it was running |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [move-decided-twice](move-decided-twice.md) | A move was decided twice, and a group skipped changes |
+| [move-outlived-its-fence](move-outlived-its-fence.md) | A move was committed although a forced recovery had lost its fence |
 | [move-rested-at-four-voters](move-rested-at-four-voters.md) | A move rested at four voters, and survived neither a zone's loss nor a death and a restart |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
+| [moves-were-not-watched](moves-were-not-watched.md) | A drain or a rebuild waited for ever for one bad link or one hung disk |
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [neighbour-replaced-a-refusal](neighbour-replaced-a-refusal.md) | A neighbour's wrong offset replaced the refusal of a seek beyond the end |
 | [new-copy-kept-a-dropped-tables-rows](new-copy-kept-a-dropped-tables-rows.md) | A new Debezium copy kept the rows of a dropped table |
+| [new-copy-of-a-renamed-table-lacked-rows](new-copy-of-a-renamed-table-lacked-rows.md) | A new Debezium copy of a quiet, renamed table lacked its rows |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-member-skipped-a-new-topic](new-member-skipped-a-new-topic.md) | A Kafka group skipped a new topic's first records, if a new member was given it first |
 | [new-process-was-forgotten](new-process-was-forgotten.md) | A node's new process counted before any peer had saved that it replaces the old one |
+| [new-replica-replayed-expired-values](new-replica-replayed-expired-values.md) | A new replica of a quiet shard got erased values back, and began their retention anew |
+| [new-table-had-a-lost-ones-changes](new-table-had-a-lost-ones-changes.md) | After a restore from folders of two moments, a new table served a lost one's changes |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
 | [newer-changes-before-the-error](newer-changes-before-the-error.md) | A reader of lost changes got newer ones before `CURSOR_UNSAFE` |
 | [newer-folder-kept-a-lost-catalog](newer-folder-kept-a-lost-catalog.md) | A node that missed a restore kept facts of the lost catalog |
+| [newer-folder-spliced-its-log](newer-folder-spliced-its-log.md) | A newer folder under a restore's name spliced its log into the present one |
+| [newer-kafka-records-before-the-error](newer-kafka-records-before-the-error.md) | After a loss, a Kafka consumer got newer records before its error |
 | [odd-checkpoint-stopped-nodes](odd-checkpoint-stopped-nodes.md) | One odd checkpoint ended or hung each node that read it |
 | [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
 | [offsets-again-after-going-back](offsets-again-after-going-back.md) | Kafka offsets named new records after going back a release |
@@ -218,12 +267,16 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
 | [old-offsets-filled-a-group](old-offsets-filled-a-group.md) | The offsets of dropped feeds filled a Kafka group |
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
+| [old-sarama-never-committed](old-sarama-never-committed.md) | A default group of sarama 1.22 never committed |
 | [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 made nodes delete writes |
+| [old-watermark-in-an-outage](old-watermark-in-an-outage.md) | A Kafka consumer that is behind gets an old end in an outage (open) |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [one-feed-filled-the-catalog](one-feed-filled-the-catalog.md) | One feed took the catalog's reserve |
 | [one-name-for-backups-of-two-histories](one-name-for-backups-of-two-histories.md) | A new name joined backups of two histories |
 | [one-name-for-two-restores](one-name-for-two-restores.md) | Two restores under one name were one history |
+| [one-reader-too-many-failed-the-writer](one-reader-too-many-failed-the-writer.md) | One subscription too many failed a client's writes and other readers |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
+| [only-checkpoint-took-its-shard](only-checkpoint-took-its-shard.md) | Damage to one checkpoint cost a single node a whole shard |
 | [only-copy-moved-for-balance](only-copy-moved-for-balance.md) | After a forced recovery, a shard's only copy was moved where it should have got a second |
 | [only-voter-never-trimmed](only-voter-never-trimmed.md) | A shard with one voter was never trimmed, and with damage it never grew |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
@@ -235,6 +288,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
 | [pages-wait-in-an-outage-after-resizes](pages-wait-in-an-outage-after-resizes.md) | In an outage, an HTTP worker's full pages wait if its backlog spans resizes |
+| [past-restore-tied-kafka-reads-to-all-shards](past-restore-tied-kafka-reads-to-all-shards.md) | After any past restore, one dead shard stopped Kafka reads of healthy partitions |
+| [pause-dropped-writes-without-acks](pause-dropped-writes-without-acks.md) | A node that stood still for 2 s dropped what producers with acks=0 had sent meanwhile |
 | [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
@@ -246,8 +301,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [producer-not-told-in-a-new-partition](producer-not-told-in-a-new-partition.md) | A Kafka producer was not told of its loss in a partition that it had not used |
 | [producer-without-acks-loses-records](producer-without-acks-loses-records.md) | A Kafka producer with acks=0 loses records though no node fails |
 | [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
+| [put-saved-past-a-bad-line](put-saved-past-a-bad-line.md) | `put` saved a pinned table's file in part, and never timed out on an open pipe |
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [quiet-writer-not-told](quiet-writer-not-told.md) | A Java writer that was quiet on a shard was not told of its lost writes |
+| [raft-bug-swallowed-by-a-request](raft-bug-swallowed-by-a-request.md) | A bug in Raft under a request let the node go on |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [raw-clock-ended-files-and-counted](raw-clock-ended-files-and-counted.md) | One wrong clock flooded history, and falsified a preview, a rebalance and lag |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
@@ -271,9 +328,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rehearsal-wrote-to-the-live-cluster](rehearsal-wrote-to-the-live-cluster.md) | Writes to a rehearsed restore were saved in the live cluster |
 | [rejoined-group-read-on-before-its-error](rejoined-group-read-on-before-its-error.md) | A Kafka consumer that restarted in an outage got newer records before its error |
 | [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
+| [removed-host-kept-its-power](removed-host-kept-its-power.md) | A removed node's certificate kept a node's powers |
+| [repeat-stopped-a-node](repeat-stopped-a-node.md) | A given-up node stopped with nothing to salvage |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
 | [reset-to-latest-skipped](reset-to-latest-skipped.md) | A Kafka group that kafkajs had reset to the latest skipped later records |
+| [resize-blocked-a-full-group](resize-blocked-a-full-group.md) | A resize took a group beyond its size, and blocked it |
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
 | [resize-stopped-groups](resize-stopped-groups.md) | After a resize, groups that found no room stood still |
 | [restart-backdated-changes](restart-backdated-changes.md) | After a restart, changes were dated before the outage |
@@ -287,11 +347,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [restore-is-not-noticed](restore-is-not-noticed.md) | After a restore, Kafka consumers, HTTP writers and old cursors went on unaware until one more command |
 | [restore-kept-an-unshared-tail](restore-kept-an-unshared-tail.md) | After a restore, a lost Kafka offset was accepted if the backup held uncommitted entries |
 | [restore-of-some-shards-passed-a-stream](restore-of-some-shards-passed-a-stream.md) | A restore of some shards did not stop a stream that had given them away |
+| [resumed-group-skipped-its-added-topic](resumed-group-skipped-its-added-topic.md) | A resumed Kafka group skipped in a topic that it had added after the backup |
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
 | [retrying-http-writer-starves](retrying-http-writer-starves.md) | An HTTP writer that retries can be refused again and again |
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
 | [reused-name-was-not-dense](reused-name-was-not-dense.md) | A feed with a reused name seemed to hold 10^15 records |
+| [revoked-admin-forced-a-recovery](revoked-admin-forced-a-recovery.md) | A revoked admin could force a recovery |
 | [revoked-consumer-got-a-false-cause](revoked-consumer-got-a-false-cause.md) | A revoked Kafka consumer was sometimes told that it lacked a right on its topic |
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
@@ -303,7 +365,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
 | [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
+| [second-preview-a-day-late](second-preview-a-day-late.md) | A second recovery's preview showed tomorrow |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
+| [second-snapshot-missed-a-slow-commit](second-snapshot-missed-a-slow-commit.md) | A second snapshot missed a commit that waited for its standby |
 | [seek-hid-a-dropped-table](seek-hid-a-dropped-table.md) | After a new snapshot, a Debezium copy kept the rows of a dropped table |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
@@ -320,17 +384,23 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
+| [spare-worker-knew-one-node](spare-worker-knew-one-node.md) | A spare worker dropped out of its group with the only node that it named |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
 | [stall-during-a-stop](stall-during-a-stop.md) | A short stall during another node's orderly stop halted the cluster |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
 | [stamps-were-taken-for-times](stamps-were-taken-for-times.md) | Once the clocks had gone back, Kafka groups skipped records |
+| [start-by-age-drifted](start-by-age-drifted.md) | A start by age drifted while it waited out an outage |
+| [start-by-time-after-a-leap](start-by-time-after-a-leap.md) | A start by time passed over a change just after all clocks had leapt |
 | [start-by-time-was-not-closed](start-by-time-was-not-closed.md) | The cursor of a start by time or age skipped later changes |
+| [static-member-fenced-by-its-old-self](static-member-fenced-by-its-old-self.md) | A static Kafka member was fenced by its own dead process |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
 | [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
+| [stored-start-counted-as-progress](stored-start-counted-as-progress.md) | A new Kafka group at `latest` got old records |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stray-consent-deleted-writes](stray-consent-deleted-writes.md) | An `accept-recovery` that nobody had asked for deleted writes and tables |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
+| [streams-table-lacked-expired-rows](streams-table-lacked-expired-rows.md) | A Kafka Streams table silently lacked expired rows |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
 | [stuck-table-stalls-kafka-writes](stuck-table-stalls-kafka-writes.md) | Kafka producers of a stuck table stall their node's writes to healthy tables |
@@ -339,6 +409,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |
 | [tail-suppressed-its-own-error](tail-suppressed-its-own-error.md) | `tail --join` could end with INTERNAL instead of its error |
+| [tail-waited-in-silence](tail-waited-in-silence.md) | `tail` waited without a word in a healthy cluster |
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
 | [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
 | [told-group-taken-for-returned](told-group-taken-for-returned.md) | A lost Kafka group that had only been refused skipped once new groups were accepted |
@@ -350,10 +421,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
 | [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
 | [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
+| [unformed-catalog-asked-no-shard](unformed-catalog-asked-no-shard.md) | After two rival recoveries, every replica of a shard was set aside |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unnamed-rollback-skips-kafka-records](unnamed-rollback-skips-kafka-records.md) | After an unnamed rollback a Kafka consumer skips (open) |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
+| [until-now-page-held-at-a-hand-off](until-now-page-held-at-a-hand-off.md) | A worker's page until now held its changes for 25 s |
+| [used-number-was-saved-in-part](used-number-was-saved-in-part.md) | An HTTP write under a used number is saved in part, and did not say so |
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
 | [waiting-page-kept-its-timers](waiting-page-kept-its-timers.md) | A page that waited at hand-offs filled the heap |
 | [way-back-deleted-a-table](way-back-deleted-a-table.md) | Going back to a left-out history deleted its table |
@@ -365,9 +439,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [way-back-under-old-ids](way-back-under-old-ids.md) | Going back gave a table of 0.4.0 another table's changes |
 | [wide-feed-filled-the-heap](wide-feed-filled-the-heap.md) | Showing a wide feed ended a small node |
 | [wide-flood-ends-small-heaps](wide-flood-ends-small-heaps.md) | A flood into 400,000 partitions ended nodes with small heaps |
+| [wide-group-never-shown](wide-group-never-shown.md) | A group that was behind on the widest feed could not be shown, sought or dropped |
 | [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [worker-expired-while-it-was-checked](worker-expired-while-it-was-checked.md) | A worker lost its streams while its cursors were checked for a loss |
+| [worker-with-room-starved-streams](worker-with-room-starved-streams.md) | An HTTP worker with time to spare never got some streams, or stalled after a move |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [workers-waited-after-a-resize](workers-waited-after-a-resize.md) | After a resize without room, workers waited with no error |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
