@@ -7,6 +7,7 @@ import braid.local.ClusterPlan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -72,29 +73,41 @@ class ProxyTest extends FrontendFixture {
         assertThat(download("?format=lines&until_now=true").succeeds()).hasSize(2500);
     }
 
-    /** Each read asks for one change more than there are, so it is open when the node dies, however fast it is. */
+    /** Each read asks for one change more than there are, so it is open when the node dies, however fast it is. The Python program retries. */
     @Test
     void aReadThatAKilledNodeCutsFails() throws Exception {
         curl.post(changes, lines(0, 100).replace("\"}", " ".repeat(1000) + "\"}"))
                 .ok();
-        for (String language : List.of("python", "js", "java")) {
+        for (String language : List.of("js", "java")) {
             start(language, example(language).replace("until_now=true", "limit=101"));
         }
         download("?format=lines&limit=101");
         download("?format=events&limit=101");
-        for (Script script : scripts) {
+        List<Script> failing = List.copyOf(scripts);
+        for (Script script : failing) {
             script.nextLine();
+        }
+        Script retrying = Script.start(
+                "python",
+                example("python").replace("until_now=true", "limit=101"),
+                folder,
+                Map.of("PYTHONUNBUFFERED", "1"));
+        scripts.add(retrying);
+        for (int i = 0; i < 100; i++) {
+            retrying.nextLine();
         }
 
         cluster.kill(0);
         try {
-            for (Script script : scripts) {
+            for (Script script : failing) {
                 script.fails();
             }
         } finally {
             cluster.start(0);
             cluster.awaitReady();
         }
+        curl.post(changes, "{\"key\": \"after\", \"value\": \"restart\"}").ok();
+        assertThat(retrying.nextLine()).isEqualTo("after restart");
     }
 
     private String example(String language) throws Exception {
