@@ -87,6 +87,10 @@ final class StalledReadersTest extends FrontendFixture {
             Thread.onSpinWait();
         }
         hangUp();
+        // Until the node has seen the hang-ups it is beyond its budget, and may cut off any stream that waits.
+        while (!other.get("/metrics").body().contains("\nbraid_flows 0.0")) {
+            Thread.onSpinWait();
+        }
         assertThat(other.stream(page + "&format=lines")).hasSize(CHANGES);
     }
 
