@@ -29,3 +29,6 @@ Healthy partitions waited 16.7 s at most, and had no record twice. kafka/06 pass
 **What is left.** The first 15 s, and the whole stall for those left out.
 
 **Tests.** In `PlainProducersTest`: `librdkafkaGetsItsOtherAnswersAndNoNewerBatchPassesItsRetry`, written with the fix, and `aKeyEndsOnItsNewestValueAfterAnOutage`. `aShardWithoutAMajorityDoesNotHoldUpTheAnswersForOthers` is still expected to fail.
+
+**That second fix (09fe3684) is undone too.** A tester showed that each hand-back uses up a retry: with `retries` of 2 to 10, a 22 s outage failed
+525 of 1,710 records, and none before. It also saved the batch under way twice after 15 s instead of 60. The bug is open again for all clients.

@@ -136,20 +136,18 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     KafkaConnection(Broker broker, Channel channel, String host, Login login) {
         this.errand = new WriteScope(broker.context);
-        this.writes =
-                new WriteQueue(broker.loop, errand, why -> channel.eventLoop().execute(() -> evict(why)));
+        this.writes = new WriteQueue(broker.loop, errand);
         this.handover = new ProducerHandover(broker.context);
         this.login = login;
         this.broker = broker;
         this.channel = channel;
         this.host = host;
         this.budget = broker.budget;
-        this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished" + NEEDED))
+        this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished"))
                 .chargedTo(channel);
-        this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting" + NEEDED))
+        this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"))
                 .chargedTo(channel);
-        this.remembered = budget.newShare(
-                        channel.eventLoop(), () -> cutOff("it had asked for many partitions" + NEEDED))
+        this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions"))
                 .chargedTo(channel);
         this.frames =
                 new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.limit() / 3)));
@@ -162,7 +160,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
         channel.pipeline()
-                .addLast(new OutputMeter(budget, channel, () -> cutOff("it did not take its reply" + NEEDED)))
+                .addLast(new OutputMeter(budget, channel, () -> cutOff("it did not take its reply")))
                 .addLast(new IdleStateHandler(0, 0, IDLE_SECONDS), this);
         channel.closeFuture().addListener(closed -> {
             frames.discard();
@@ -412,7 +410,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
             cutOff(why);
         } else if (started.isEmpty()) {
             evictedFor = null;
-            hangUp(why, this::closeAfterReplies);
+            hangUp(why + NEEDED, this::closeAfterReplies);
         }
     }
 
@@ -425,7 +423,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void cutOff(String why) {
         discardWaiting();
-        hangUp(why, () -> Sockets.closeNow(channel));
+        hangUp(why + NEEDED, () -> Sockets.closeNow(channel));
     }
 
     private void discardWaiting() {

@@ -235,13 +235,7 @@ final class Produce {
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
             return call.connection()
                     .writes
-                    .write(
-                            call.caller(),
-                            table,
-                            decoded.changes(),
-                            assurance,
-                            patienceMillis * 1000,
-                            isPinned(table) && call.request().acks() != 0 && call.isFromLibrdkafka());
+                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
         }
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);

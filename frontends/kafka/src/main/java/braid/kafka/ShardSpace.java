@@ -36,12 +36,6 @@ final class ShardSpace {
         return Futures.all(shards.stream().map(shard -> require(table, shard)).toList());
     }
 
-    /** Completes with whether a shard's leader answers, as it does at once however many writes wait for it. */
-    CompletableFuture<Boolean> answers(int table, int shard) {
-        return Futures.within(
-                loop, PATIENCE_MICROS, client.call(new CheckRoom(table, shard)).thenApply(room -> true), false);
-    }
-
     void onAnswer(int shard, boolean hasRoom) {
         freshUntil.put(shard, hasRoom ? loop.nowMicros() + FRESH_MICROS : Long.MIN_VALUE);
     }

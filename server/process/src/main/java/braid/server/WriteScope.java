@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteScope {
     private final FrontendContext context;
-    private final @Nullable WriteScope whole;
     private final List<CompletableFuture<Void>> awaitingAnswers = new ArrayList<>();
     private @Nullable BraidException withdrawn;
     private long unanswered;
@@ -26,17 +25,7 @@ public final class WriteScope {
     private CompletableFuture<?> hold = CompletableFuture.completedFuture(null);
 
     public WriteScope(FrontendContext context) {
-        this(context, null);
-    }
-
-    private WriteScope(FrontendContext context, @Nullable WriteScope whole) {
         this.context = context;
-        this.whole = whole;
-    }
-
-    /** Returns a scope for some of the writing of a client that awaits its answers, which can also be withdrawn alone. */
-    public WriteScope part() {
-        return new WriteScope(context, this);
     }
 
     /** Sees to it that nothing more is sent, and returns the first reason that was given for that. */
@@ -62,10 +51,6 @@ public final class WriteScope {
 
     /** Returns why nothing more may be sent, or null. A node that sends its clients away ends their errands. */
     public @Nullable BraidException whyWithdrawn() {
-        BraidException ofWhole = whole == null ? null : whole.whyWithdrawn();
-        if (ofWhole != null) {
-            return withdraw(ofWhole);
-        }
         return context.trouble()
                 .filter(why -> !outlastsTrouble())
                 .map(this::withdraw)
@@ -81,17 +66,11 @@ public final class WriteScope {
 
     /** Notes a copy that a leader may take until this time of the loop. */
     public void onSent(long validUntil) {
-        if (whole != null) {
-            whole.onSent(validUntil);
-        }
         unanswered++;
         lapseAt = Math.max(lapseAt, validUntil);
     }
 
     public void onAnswered() {
-        if (whole != null) {
-            whole.onAnswered();
-        }
         if (--unanswered == 0) {
             List.copyOf(awaitingAnswers).forEach(each -> each.complete(null));
         }

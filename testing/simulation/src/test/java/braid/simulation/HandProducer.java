@@ -19,7 +19,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** A Kafka producer whose batches a test cuts and numbers. */
 final class HandProducer {
     final SimKafkaClient client;
-    int timeoutMillis = 30_000;
     private final long id;
     private String frontend;
 
@@ -68,7 +67,7 @@ final class HandProducer {
     }
 
     CompletableFuture<PartitionProduceResponse> send(int acks, TopicProduceData... topics) {
-        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(timeoutMillis);
+        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
         request.topicData().addAll(Arrays.asList(topics));
         return client.call(frontend, request, 9, ProduceResponseData.class)
                 .thenApply(reply ->

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
-import braid.protocol.KafkaChecks.Room;
-import braid.simulation.SimKafkaProducer.Library;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -125,38 +123,6 @@ final class PlainProducersTest extends Story {
         pass(5);
         assertThat(valuesOf("events")).containsExactly("before", "healthy");
         assertThat(valuesOf("orders")).isEmpty();
-    }
-
-    @Test
-    void librdkafkaGetsItsOtherAnswersAndNoNewerBatchPassesItsRetry() {
-        producer = new HandProducer(
-                cluster, Library.LIBRDKAFKA.software, leaderOf(0).id());
-        producer.timeoutMillis = 2_000;
-        assertThat(world.await(put("before"))).isTrue();
-        List<SimNode> down = List.of(leaderOf(1), followerOf(1));
-        down.forEach(node -> node.host.crash());
-        pass(5);
-
-        var older = put("older");
-        var queued = put("queued");
-        var healthy = producer.send(to("events", 0, plain(record(1, "other", "healthy"))));
-        assertThat(world.await(healthy).errorCode()).isZero();
-        assertThat(world.await(older) || world.await(queued)).isFalse();
-        network.intercept((from, to, envelope, wire) -> {
-            if (!(envelope.message() instanceof Room)) {
-                wire.accept(envelope, 0);
-            }
-        });
-        down.forEach(SimNode::restart);
-        awaitHealth();
-        assertThat(world.await(put("newer")))
-                .as("before the frontend hears of the return")
-                .isFalse();
-        network.intercept(null);
-        pass(3);
-
-        assertThat(List.of("older", "queued", "newer")).allMatch(value -> world.await(put(value)));
-        assertThat(valuesOf("events")).containsExactly("before", "healthy", "older", "queued", "newer");
     }
 
     /** sarama puts up to a megabyte for each partition into one request. */
