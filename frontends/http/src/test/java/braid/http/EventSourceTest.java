@@ -64,7 +64,10 @@ final class EventSourceTest extends FrontendFixture {
 
     @Test
     void aNodeAtThatLimitPassesItsLivenessProbe() throws Exception {
-        while (others.size() < CONNECTIONS || node(2).get("/v1/tables").status() != 429) {
+        // A connection that is kept alive could get a place before the others have taken all, and would never be
+        // refused.
+        String request = "GET /v1/tables HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        while (others.size() < CONNECTIONS || !node(2).raw(request).startsWith("HTTP/1.1 429")) {
             others.add(node(2).connect(""));
         }
 
