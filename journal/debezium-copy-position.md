@@ -25,6 +25,7 @@ These options were judged from the sources of Debezium 3.7 and Connect 4.3, and 
 | Option | Verdict |
 | --- | --- |
 | `task.shutdown.graceful.timeout.ms=0`, so that a stop stores no position | A race, and a periodic store can fall there too. Each restart would replay up to a minute. |
+| `offset.mismatch.strategy=trust_slot` | It only moves the position forward. |
 | A stock transform that makes a delete one record | Changes the events that every consumer gets, and leaves the insert. |
 | A transform of our own that sets the position back | Should mend both. It is a plugin to build and ship, and relies on Connect not copying a map. Left to try. |
 | **The copy checks that each such delete gets its insert** | Chosen. It stops at a later event, or after 30 heartbeats in a quiet table. The tombstone stays a known issue. |

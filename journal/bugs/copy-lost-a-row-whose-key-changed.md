@@ -9,3 +9,5 @@
 **Cost.** A new snapshot.
 
 **Test.** `ReplicaTest.aChangedKeyWithoutItsInsertStopsTheCopyUnlessAReplayBringsThat` and `DebeziumTest.aStopOfConnectWithinOneChangeLosesNoTombstone`.
+
+The scripts that first showed it passed at least three times each, and their controls once.

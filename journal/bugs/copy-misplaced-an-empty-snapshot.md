@@ -9,3 +9,5 @@
 **Cost.** `braid.snapshot` has another column.
 
 **Test.** `ReplicaTest`: `aRowThatIsReadBeforeItsEmptySnapshotWaitsForIt`, `anEmptySnapshotIsPlacedByTheLogAndNotByTheClock` and `aLogThatHasGoneBackStopsTheCopyUntilAnotherSnapshot`.
+
+The tester's script passed four times. Its control reads a column that the file no longer has.

@@ -9,3 +9,5 @@
 **Cost.** The task's other topics stop too. An outage of over five minutes can fail a task into Braid.
 
 **Test.** `MirrorMakerTest`: `fromBraidItFailsAtAnExpiredOffsetUntilThatIsDeleted` and `intoBraidItFailsAtAPartitionThatTheTableLacks`, in place of two expected failures.
+
+The script for the expired offset waits for the old warning. Told to wait for the task's end too, it passed three times.

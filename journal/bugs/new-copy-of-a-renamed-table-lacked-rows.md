@@ -9,3 +9,5 @@
 **Cost.** A new file needs a new snapshot once any notification has expired, also for a table that has never had a row.
 
 **Test.** `ReplicaTest.afterTheRetentionOnlyACopyThatMissedNothingGoesOn`.
+
+The scripts that first showed it passed at least three times each, and their controls once.

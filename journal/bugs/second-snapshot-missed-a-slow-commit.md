@@ -9,3 +9,5 @@
 **Cost.** The snapshot waits for long writers, as the making of a slot does. `table.include.list` sets the order, so `table.exclude.list` cannot be used.
 
 **Test.** `DebeziumTest.aSecondSnapshotHasACommitThatWaitedForItsStandby`, which was expected to fail.
+
+The scripts that first showed it passed at least three times each, and their controls once.

@@ -9,3 +9,5 @@
 **Cost.** Such a table cannot be restored at all after a trim, even if its writer renews every row within the retention.
 
 **Test.** `StreamsTest.aTableIsNotRestoredFromATopicThatHasLostRows`, which failed without the fix.
+
+The scripts that first showed it passed at least three times each, and their controls once.

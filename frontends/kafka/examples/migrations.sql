@@ -20,9 +20,20 @@ begin
     return pg_current_snapshot();
 end $$;
 
+-- PostgreSQL refuses updates and deletes if a publication leaves out a part of the identity. So these tables must not have a full one:
+-- those with a list of columns, and from version 18 those with generated ones. Older versions lack the fields that are read as JSON.
+create view braid.published_in_part as
+    select coalesce(tree.relid::oid, prrelid) as id
+    from pg_publication_rel r join pg_publication p on p.oid = prpubid left join pg_partition_tree(prrelid) tree on true
+    where to_jsonb(r) ->> 'prattrs' is not null and (pubupdate or pubdelete)
+    union select attrelid from pg_attribute
+    where current_setting('server_version_num')::int >= 180000 and attgenerated <> '' and not attisdropped
+      and (attgenerated = 'v' or (select bool_and(to_jsonb(p) ->> 'pubgencols' = 's') from pg_publication p) is not true);
+
 create view braid.lacking_identity as
     select t.oid as id from pg_class t join pg_namespace n on n.oid = relnamespace
-    where relkind = 'r' and relreplident <> 'f' and relpersistence <> 't' and nspname not in ('pg_catalog', 'information_schema');
+    where relkind = 'r' and relreplident <> 'f' and relpersistence <> 't' and nspname not in ('pg_catalog', 'information_schema')
+      and t.oid not in (table braid.published_in_part);
 
 do $$
 declare
@@ -43,6 +54,24 @@ begin
                    where id in (select objid from pg_event_trigger_ddl_commands() where object_type = 'table') loop
         execute format('alter table %s replica identity full', lacking);
     end loop;
+end $$;
+
+create function braid.reset_identity() returns event_trigger language plpgsql security definer
+    set search_path = pg_catalog, pg_temp as $$
+declare
+    blocked regclass;
+    name text;
+begin
+    if current_setting('braid.creating', true) = 'yes' then
+        return;
+    end if;
+    perform set_config('braid.creating', 'yes', true);
+    for blocked, name in select t.oid, nspname || '.' || relname from pg_class t join pg_namespace n on n.oid = relnamespace
+                         where relkind = 'r' and relreplident = 'f' and t.oid in (table braid.published_in_part) loop
+        execute format('alter table %s replica identity default', blocked);
+        perform pg_logical_emit_message(true, 'braid.identity', name);
+    end loop;
+    perform set_config('braid.creating', '', true);
 end $$;
 
 -- The types of a table's columns, and those of which their arrays, domains, composites and ranges are made.
@@ -100,9 +129,12 @@ create event trigger braid_rewrite on table_rewrite execute function braid.annou
 create event trigger braid_create on ddl_command_end
     when tag in ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE SCHEMA')
     execute function braid.set_identity();
+create event trigger braid_publish on ddl_command_end when tag in ('CREATE PUBLICATION', 'ALTER PUBLICATION', 'ALTER TABLE')
+    execute function braid.reset_identity();
 
 -- Tools for migrations often set session_replication_role, which would turn these off.
 alter event trigger braid_before enable always;
 alter event trigger braid_after enable always;
 alter event trigger braid_rewrite enable always;
 alter event trigger braid_create enable always;
+alter event trigger braid_publish enable always;

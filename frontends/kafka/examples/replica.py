@@ -24,6 +24,7 @@ db.executescript("""
     create table if not exists signalled (topic, started, ended);
     -- A whole snapshot mends a fault if it starts at the offset "since" of the notifications, or later.
     create table if not exists faults (topic, why, since, option, primary key (topic, why));
+    create table if not exists gaps (prefix, jump, offset, mended, primary key (prefix, jump));
     create table if not exists doubled (topic, key, txid, primary key (topic, key, txid));
     -- Changes of a key whose delete has come, but not yet their insert.
     create table if not exists moves (topic, lsn, txid, last_commit, key, primary key (topic, lsn));
@@ -166,7 +167,8 @@ def note_migration(prefix, logged, offset):
            "braid.shared": "is the topic of several tables, whose names differ only in what a topic's cannot have. Rename them",
            "braid.partitioned": "is partitioned, so its changes go to its partitions' topics. Copy those",
            "braid.unlogged": "is unlogged, so PostgreSQL does not send its changes. Give it SET LOGGED",
-           "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. Set that",
+           "braid.identity": "has been without REPLICA IDENTITY FULL, so its large columns may be missing. "
+                             "Set that, once no publication leaves out any of its columns, even a generated one",
            "braid.type": "has a column that Debezium cannot follow: an array of interval, money, name, point, refcursor, varbit or xml, "
                          "an int2vector, an oidvector, or a regclass or its like. Give it another type",
            "braid.inexact": f"has the column {column}, and Debezium leaves out an array's bounds, a timetz's offset and a varbit's length. "
@@ -212,6 +214,7 @@ def end_snapshot(prefix, start, scans, mark):
         return
     last_lsn = Snapshot(own[0]).lsn
     db.execute("replace into snapshots values (?, ?, ?)", (prefix, scans, mark))
+    db.execute("update gaps set mended = 1 where prefix = ?", (prefix,))
     for topic in own:
         whole = Snapshot(topic)
         db.execute("delete from faults where topic = ? and since <= ?", (topic, start))
@@ -254,13 +257,30 @@ def give_up(topic, why):
     since = edges_of(prefix + ".notifications")[1]
     if topic not in topics:
         db.execute("delete from under_way where prefix = ?", (prefix,))
-    for table in [topic] if topic in topics else tables_of(prefix):
+    for table in tables_at_stake(topic):
         db.execute("replace into faults values (?, ?, null, null)", (table, why))
         db.execute("update faults set since = ? where topic = ?", (since, table))
         db.execute("update topics set snapshot = 0 where topic = ?", (table,))
         db.execute("update rows set lsn = 0, txid = null where topic = ?", (table,))
         db.execute("delete from moves where topic = ?", (table,))
     return True
+
+
+def cross_gap(topic, offset, jump):
+    """Offsets jump where Braid may have lost records. If the notifications have the same jump, any snapshot after that mends it."""
+    prefix = prefix_of(topic)
+    db.execute("replace into applied values (?, ?, null)", (topic, offset))
+    if topic not in topics:
+        db.execute("replace into gaps values (?, ?, ?, 0)", (prefix, jump, offset))
+        db.execute("delete from under_way where prefix = ?", (prefix,))
+    since, mended = one("select offset, mended from gaps where prefix = ? and jump = ?", prefix, jump) or (edges_of(prefix + ".notifications")[1], 0)
+    why = f"A restore or a recovery of Braid may have lost events: offsets jump by {jump}. Take a new snapshot."
+    if not mended:
+        db.executemany("replace into faults values (?, ?, ?, null)", [(table, why, since) for table in tables_at_stake(topic)])
+
+
+def tables_at_stake(topic):
+    return [topic] if topic in topics else tables_of(prefix_of(topic))
 
 
 def stop_with_the_group(topic, seconds):
@@ -345,6 +365,8 @@ def follow(consumer, unchecked):
                     return give_up_position(topic)
                 if place[0] <= position[0]:
                     continue
+                if 0 < position[0] < message.offset():
+                    return cross_gap(topic, message.offset(), message.offset() - position[0])
                 headers = dict(message.headers() or [])
                 if topic in topics:
                     is_faulty = one("select 1 from faults where topic = ?", topic)

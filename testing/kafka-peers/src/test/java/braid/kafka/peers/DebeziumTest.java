@@ -236,6 +236,23 @@ class DebeziumTest extends Copies {
     }
 
     @Test
+    void aTableThatIsPublishedInPartStillTakesUpdatesAndDeletes() throws Exception {
+        postgres.execute("""
+                drop event trigger braid_before, braid_after; drop schema braid cascade;
+                create table early (id int primary key, secret text); create publication reports for table early (id);
+                create table late (like early including all); create table whole (like early including all);
+                insert into early values (1); insert into late values (1)""");
+        postgres.executeFile(EXAMPLES.resolve("migrations.sql"));
+
+        assertThat(tablesLoggedBy("alter publication reports add table late (id), whole"))
+                .isEqualTo("public.late");
+
+        postgres.execute("update early set id = 2; update late set id = 2; delete from early; delete from late");
+        assertThat(postgres.query("select relname from pg_class where relreplident = 'f'"))
+                .containsExactlyInAnyOrder("snapshot", "whole");
+    }
+
+    @Test
     void copyKeepsTypesThatDebeziumDoesNotKnowAndNumbersThatAreNotFinite() throws Exception {
         postgres.execute("""
                 create type address as (nr int, street text); create domain amount as int;

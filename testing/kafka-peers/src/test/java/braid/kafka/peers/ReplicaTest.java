@@ -61,7 +61,8 @@ class ReplicaTest extends Copies {
         insert(1, 11);
         Program replica = copy(1);
         event("t", 0, 12);
-        awaitIds(replica);
+        awaitCommit(2);
+        awaitCommit(5); // Those are the snapshot's notifications.
         replica.kill();
         expireEverything();
 
@@ -91,6 +92,8 @@ class ReplicaTest extends Copies {
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("braid group resume");
         braid.await(braid.groups().resume("shop.db"));
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("place in " + ORDERS + " is gone");
+        insert(5, 14);
+        assertThat(errorOf(startReplicaIn("new.db", ORDERS))).contains("offsets jump");
 
         emptySnapshot(20, "");
         insert(4, 21);
