@@ -12,7 +12,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 
 | | Fixed | In part | Open | Not reproduced | Shown to be unfixable | Not reached |
 | --- | --- | --- | --- | --- | --- | --- |
-| Scripts | 96 | 6 | 2 | 0 | 2 | 5 |
+| Scripts | 96 | 5 | 3 | 0 | 2 | 5 |
 | Seeds of 0.6.0 | 10 | 0 | 0 | 0 | 0 | 1 |
 | What the journal admitted | 9 | 8 | 0 | 0 | 5 | 53 |
 | What the manual admitted | 5 | 11 | 3 | 0 | 3 | 23 |
@@ -63,7 +63,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | kafka/03 | fixed | [librdkafka-could-not-parse-a-fetch](bugs/librdkafka-could-not-parse-a-fetch.md) |
 | kafka/04 | fixed | [stored-start-counted-as-progress](bugs/stored-start-counted-as-progress.md) |
 | kafka/05 | fixed | [guarded-commit-hung-in-an-outage](bugs/guarded-commit-hung-in-an-outage.md). A sibling is listed. |
-| kafka/06 | in part | [plain-producer-stalled-beside-a-dead-shard](bugs/plain-producer-stalled-beside-a-dead-shard.md). The script passes. Listed. |
+| kafka/06 | open | [plain-producer-stalled-beside-a-dead-shard](bugs/plain-producer-stalled-beside-a-dead-shard.md): two fixes were undone. Listed. |
 | kafka/07 | fixed | [old-sarama-never-committed](bugs/old-sarama-never-committed.md) |
 | kafka/08 | fixed | [idle-kafka-partitions-were-polled](bugs/idle-kafka-partitions-were-polled.md) |
 | library/01 | fixed | [lag-behind-many-moves](bugs/lag-behind-many-moves.md) |

@@ -313,6 +313,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [receipts-and-rows-ended-nodes](receipts-and-rows-ended-nodes.md) | Short-lived writers of tiny changes ended all nodes |
+| [recipe-broke-the-sources-updates](recipe-broke-the-sources-updates.md) | The Debezium recipe made the source's own updates fail |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [recovery-deleted-the-last-sound-files](recovery-deleted-the-last-sound-files.md) | After a forced recovery, returning nodes deleted the last sound copies of a file |
 | [recovery-heard-of-while-stopping](recovery-heard-of-while-stopping.md) | A node stopped before it had compared all its shards |
