@@ -9,7 +9,7 @@ import braid.host.real.Sockets;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
@@ -99,7 +99,8 @@ public final class Ports {
         }
         for (int port = first; port < first + count; port++) {
             Address address = new Address(HOST, port);
-            try (ServerSocket probe = new ServerSocket()) {
+            // It does not listen, since a child process that is just starting keeps a copy open for a moment.
+            try (Socket probe = new Socket()) {
                 probe.setReuseAddress(true);
                 probe.bind(address.resolve());
             } catch (IOException e) {
