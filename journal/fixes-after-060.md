@@ -1,5 +1,7 @@
 # The bug fixes after 0.6.0
 
+This is the first session. [The second](second-fixes-after-060.md) follows, and [the account](account-of-the-round.md) has each bug's present state.
+
 Names such as `core/06` are those of the independent scripts that showed 0.6.0's bugs.
 
 ## Fixed
@@ -20,7 +22,7 @@ Three independent tests of 0.6.0 found 18 more bugs. Ten are fixed, a full catal
 Two tests of the fixes found nine regressions. The worst reordered keys, so the fix of kafka/06 is undone. See also [latecomers](bugs/latecomers-to-a-restore.md), of which one stays as an upgrade step, and [the seeds](seeds-after-060.md), which found a record saved twice.
 No independent test has tried the fixes of idle partitions, lag, stopped groups, closed ends, open files and wide feeds, or those of the regressions.
 
-## Open
+## Open at its end
 
 The README lists them. Several entries have no test yet.
 

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -241,6 +242,11 @@ final class KafkaSecurityTest extends SecuredFixture {
                     })
                     .isInstanceOf(SaslAuthenticationException.class)
                     .hasMessageContaining("revoked");
+        } catch (KafkaException again) {
+            // The refusal of a second connection can come during the close.
+            assertThat(again)
+                    .hasMessageContaining("Failed to close")
+                    .hasCauseInstanceOf(SaslAuthenticationException.class);
         }
     }
 

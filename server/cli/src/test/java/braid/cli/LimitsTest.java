@@ -53,7 +53,7 @@ final class LimitsTest {
 
         List<String> statuses = new ArrayList<>();
         for (int i = 0; i <= CONNECTIONS; i++) {
-            statuses.add(statusOf(HEALTH));
+            statuses.add(statusOf("GET /v1/tables HTTP/1.1\r\nHost: localhost\r\n"));
         }
         assertThat(statuses.subList(0, CONNECTIONS - 2)).allMatch(status -> status.contains("200"));
         assertThat(statuses.get(CONNECTIONS)).contains("429");
