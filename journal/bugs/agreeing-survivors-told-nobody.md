@@ -9,3 +9,5 @@
 **Cost.** After a power cut from which one node never returns, groups must be resumed and tokens accepted, though nothing was lost.
 
 **Test.** `TwoLostDisksTest.twoSurvivorsThatAgreeRuleOutNoLoss`.
+
+Each of the two scripts (that for tokens with the new step of allowing the plan) passed three times, and its control once.

@@ -9,3 +9,5 @@
 **Test.** `AnnouncementTest`.
 
 **Left.** Shards with an earlier cold start still count, since they [may have been rolled back](../lookalikes.md). Comparing stamps would be a guess by clocks.
+
+The script passed three times, and its control once.

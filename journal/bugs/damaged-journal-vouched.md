@@ -10,3 +10,5 @@ After a power cut the mark can be as old as the kernel's last write-back, so dam
 **Cost.** One unsynced write of 20 bytes for each commit, not timed. Two damaged journals need an operator, even if the third has everything.
 
 **Test.** `TwoLostDisksTest`.
+
+The script passed three times, and its control once.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `EmptyReturnTest`.
+
+The script for a new address passed three times, and its control once.

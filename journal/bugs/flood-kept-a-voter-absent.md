@@ -9,3 +9,5 @@
 **Cost.** If another node then fails, writes wait until it has caught up.
 
 **Test.** `AbsentVoterTest.itIsTakenBackThoughAFloodKeepsItFromTheEndOfTheLog`.
+
+The script passed three times, and its control once.
