@@ -87,7 +87,7 @@ final class Leftovers {
         return hasWritten ? !wantsAnswers : hasNoAcks(ByteBuffer.wrap(frames.peek(HEAD_BYTES)));
     }
 
-    /** Netty takes a socket out of epoll once it awaits nothing of it, and would close it if asked to read again. */
+    /** Reads one buffer for each request, where Netty would read on to the end. */
     private final class LaterReads extends ChannelOutboundHandlerAdapter {
         private final ExtendedHandle reads;
         private boolean scheduled;

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -41,7 +40,7 @@ public final class Sockets {
     private Sockets() {}
 
     public static IoHandlerFactory ioHandlers() {
-        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return EPOLL ? ResumingEpoll.newFactory() : NioIoHandler.newFactory();
     }
 
     public static SocketChannel newChannel() {
