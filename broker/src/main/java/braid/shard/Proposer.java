@@ -72,6 +72,9 @@ final class Proposer {
         @Override
         public void enter(WriteGate.Pass pass, boolean hasWaited) {
             write.pass = pass;
+            if (hasWaited && refuseIfLate(write)) {
+                return;
+            }
             gathered.add(write);
             gatheredBytes += weightOf(write.batch);
             if (!hasWaited) {
@@ -96,16 +99,25 @@ final class Proposer {
     /** Takes a batch for a coming entry, or throws if it must come again later. */
     void add(Link sender, Batch batch) {
         Write write = new Write(sender, batch);
-        LeaderTime now = shard.tenure().now();
-        if (LeaderStopwatch.hasPassed(batch.deadline(), now)) {
-            leading.answer(
-                    sender,
-                    Ack.refusing(batch, LeaderStopwatch.tooLate(batch.shard())).at(now));
+        if (refuseIfLate(write)) {
             return;
         }
         leading.owedParts.admit(shard, batch);
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
         leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
+    }
+
+    /** Refused only with an entry, a late batch would hold the gate until those behind it were late too. */
+    private boolean refuseIfLate(Write write) {
+        LeaderTime now = shard.tenure().now();
+        boolean isLate = LeaderStopwatch.hasPassed(write.batch.deadline(), now);
+        if (isLate) {
+            answer(
+                    write,
+                    Ack.refusing(write.batch, LeaderStopwatch.tooLate(shard.id()))
+                            .at(now));
+        }
+        return isLate;
     }
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
