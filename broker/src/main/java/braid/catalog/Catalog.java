@@ -125,6 +125,9 @@ public interface Catalog {
     @Nullable
     Feed feed(String name);
 
+    /** Returns a feed's record, without decoding it. */
+    Schema.@Nullable Definition definition(int feed);
+
     /** Returns every table and feed, by name. */
     List<Feed> feeds();
 

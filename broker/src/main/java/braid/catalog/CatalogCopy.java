@@ -67,6 +67,7 @@ public final class CatalogCopy implements Catalog {
     // What the data path asks for is kept decoded.
     private final Map<Integer, Member> members = new TreeMap<>();
     private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private final Map<Integer, Definition> definitions = new HashMap<>();
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
     private final KnownDates dates = new KnownDates();
@@ -247,6 +248,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public @Nullable Feed feed(int id) {
         return feedsById.get(id);
+    }
+
+    @Override
+    public @Nullable Definition definition(int feed) {
+        return definitions.get(feed);
     }
 
     @Override
@@ -530,7 +536,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
+        List.of(facts, members, holdings, definitions, feedsById, feedsByName).forEach(Map::clear);
         tables = null;
         slow = Set.of();
         recoveries = List.of();
@@ -584,7 +590,7 @@ public final class CatalogCopy implements Catalog {
         if (old != null) {
             feedsByName.remove(old.name(), old); // The same delta may already have given the name to a new feed.
         }
-        Definition definition = get(Schema.FEED, id);
+        Definition definition = definitions.compute(id, (same, earlier) -> get(Schema.FEED, id));
         if (definition != null) {
             forgetDroppedLayouts(definition.feed());
             Feed feed = definition

@@ -33,7 +33,7 @@ public record OffsetBases(long first, List<Recovery> recoveries, List<Long> base
 
     /** Takes the shards of one stream of the feed's first layout. */
     public static OffsetBases of(Catalog catalog, Feed feed, Collection<Integer> shards) {
-        Schema.Definition definition = catalog.get(Schema.FEED, feed.id());
+        Schema.Definition definition = catalog.definition(feed.id());
         if (definition == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "Feed '%s' has been dropped.".formatted(feed.name()));
         }

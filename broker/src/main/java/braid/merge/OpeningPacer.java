@@ -24,7 +24,7 @@ public final class OpeningPacer {
     private long paidUntil = Long.MIN_VALUE / 2;
     private boolean running;
 
-    OpeningPacer(Loop loop) {
+    public OpeningPacer(Loop loop) {
         this.loop = loop;
     }
 

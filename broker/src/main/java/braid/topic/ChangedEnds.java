@@ -18,12 +18,14 @@ import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.ReadEnds;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
 final class ChangedEnds {
+    private final Shards shards;
+    private final SearchPacer steps;
     private final Shard shard;
     private final Feed feed;
     private final Layout first;
@@ -31,13 +33,14 @@ final class ChangedEnds {
     private final long through;
     private final long fromSlot;
     private final long toSlot;
-    private final List<CompletableFuture<StreamEnd>> found = new ArrayList<>();
 
-    private ChangedEnds(Shard shard, Feed feed, long after) {
-        this.shard = shard;
+    private ChangedEnds(Shards shards, SearchPacer steps, Feed feed, ReadEnds read) {
+        this.shards = shards;
+        this.steps = steps;
+        this.shard = shards.led(read.shard());
         this.feed = feed;
         this.first = feed.layouts().get(0);
-        this.after = after;
+        this.after = read.after();
         this.through = shard.closedStamp();
         this.fromSlot = shard.id() * Table.SLOTS_PER_SHARD;
         this.toSlot = fromSlot + Table.SLOTS_PER_SHARD;
@@ -45,13 +48,12 @@ final class ChangedEnds {
 
     static void serve(NodeContext context, Shards shards) {
         context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find));
+        SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
         shards.serve(ReadEnds.class, (shard, read) -> {
             CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : completedFuture(null);
             return confirmed
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
-                    .thenComposeAsync(
-                            feed -> new ChangedEnds(shards.led(read.shard()), feed, read.after()).count(),
-                            context.loop());
+                    .thenComposeAsync(feed -> new ChangedEnds(shards, steps, feed, read).count(), context.loop());
         });
     }
 
@@ -72,27 +74,40 @@ final class ChangedEnds {
     }
 
     private CompletableFuture<Ends> count() {
-        search(first.streamOf(fromSlot), first.streamOf(toSlot - 1));
+
         long trimmed = ExpiryCheck.trimmedThrough(shard);
-        return Futures.all(found).thenApply(changed -> new Ends(through, changed, trimmed, 0));
+        return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
+                .thenApply(changed -> new Ends(through, changed, trimmed, 0));
+    }
+
+    private CompletableFuture<List<StreamEnd>> searchInTurn(int lowest, int highest) {
+        return steps.inTurn(
+                feed.id(),
+                () -> shard.equals(shards.get(shard.id()))
+                        ? search(lowest, highest)
+                        : Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has left this node."));
     }
 
     /** In a first layout, each stream has the one range of its own number. */
-    private void search(int lowest, int highest) {
+    private CompletableFuture<List<StreamEnd>> search(int lowest, int highest) {
         long from = Math.max(fromSlot, first.starts()[lowest]);
         long to = Math.min(toSlot, first.endOf(highest, feed.shards()));
         PartitionSet partitions = PartitionSet.union(feed.tables().stream()
                 .map(table -> table.partitionsIn(from, to))
                 .toList());
         if (!shard.logs().hasChangedAfter(partitions, after)) {
-            return;
+            return completedFuture(List.of());
         }
         if (lowest == highest) {
-            found.add(shard.logs().countThrough(partitions, through).thenApply(count -> new StreamEnd(lowest, count)));
-        } else {
-            int middle = (lowest + highest) >>> 1;
-            search(lowest, middle);
-            search(middle + 1, highest);
+            return shard.logs()
+                    .countThrough(partitions, through)
+                    .thenApply(count -> List.of(new StreamEnd(lowest, count)));
         }
+        int middle = (lowest + highest) >>> 1;
+        return searchInTurn(lowest, middle)
+                .thenCombine(
+                        searchInTurn(middle + 1, highest),
+                        (lower, upper) ->
+                                Stream.concat(lower.stream(), upper.stream()).toList());
     }
 }

@@ -81,11 +81,21 @@ public final class TopicService implements Shards.Observer {
         context.dispatcher().serve(FindBrokers.class, (link, find) -> brokers.find(find));
         deliveries.serve(brokers);
         EraStarts eraStarts = new EraStarts(context.catalog());
-        context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
-        context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));
+        SearchPacer searches = new SearchPacer(context.loop(), context.catalog());
+        context.dispatcher()
+                .serve(
+                        FindOffset.class,
+                        (link, find) -> searches.inTurn(find.feed(), () -> Offsets.find(context, eraStarts, find)));
+        context.dispatcher()
+                .serve(
+                        ClaimOffset.class,
+                        (link, claim) -> searches.inTurn(claim.feed(), () -> Offsets.claim(context, eraStarts, claim)));
         StampBarriers lines = new StampBarriers(context);
         context.dispatcher().serve(DrawLine.class, (link, request) -> lines.draw());
-        context.dispatcher().serve(PeekHistory.class, (link, peek) -> ReplicaQueries.ofStream(context, peek));
+        context.dispatcher()
+                .serve(
+                        PeekHistory.class,
+                        (link, peek) -> searches.inTurn(peek.feed(), () -> ReplicaQueries.ofStream(context, peek)));
         context.dispatcher().serve(PeekShard.class, (link, peek) -> ReplicaQueries.ofReplica(shards, peek));
         context.dispatcher()
                 .serve(CheckRoom.class, (link, check) -> context.leaders().callOnce(new ReadRoom(check.shard())));

@@ -1,9 +1,10 @@
 package braid.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +25,21 @@ public record PartitionSet(long[] bounds) {
     }
 
     public static PartitionSet union(Collection<PartitionSet> sets) {
-        TreeMap<Long, Long> ranges = new TreeMap<>();
+        List<long[]> ranges = new ArrayList<>(sets.size());
         for (PartitionSet set : sets) {
             for (int i = 0; i < set.bounds.length; i += 2) {
-                ranges.merge(set.bounds[i], set.bounds[i + 1], Math::max);
+                ranges.add(new long[] {set.bounds[i], set.bounds[i + 1]});
             }
         }
+        ranges.sort(Comparator.comparingLong(range -> range[0]));
         long[] bounds = new long[2 * ranges.size()];
         int size = 0;
-        for (Map.Entry<Long, Long> range : ranges.entrySet()) {
-            if (size > 0 && range.getKey() <= bounds[size - 1]) {
-                bounds[size - 1] = Math.max(bounds[size - 1], range.getValue());
+        for (long[] range : ranges) {
+            if (size > 0 && range[0] <= bounds[size - 1]) {
+                bounds[size - 1] = Math.max(bounds[size - 1], range[1]);
             } else {
-                bounds[size++] = range.getKey();
-                bounds[size++] = range.getValue();
+                bounds[size++] = range[0];
+                bounds[size++] = range[1];
             }
         }
         return new PartitionSet(Arrays.copyOf(bounds, size));

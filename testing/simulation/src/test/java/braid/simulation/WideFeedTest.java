@@ -2,12 +2,19 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.KafkaProtocol.ClaimOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class WideFeedTest extends Story {
     /** The simulation has one thread, so what that allocates stands for the nodes' work. */
     private static final long MOST_BYTES_A_STREAM = 50_000;
+
+    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     @Test
     void afterManyResizes() {
@@ -25,8 +34,35 @@ class WideFeedTest extends Story {
         assertLocatesCheaply(changes, 500);
     }
 
+    @Test
+    void theOffsetsOfAFeedOfManyTablesAreFoundInManyTurns() {
+        start(3, 2, 1_000, 1);
+        List<String> tables = IntStream.range(0, 300).mapToObj(i -> "t" + i).toList();
+        tables.forEach(name -> world.await(cluster.operator.admin().createTable(name, 1_000, "", 1)));
+        Feed wide = world.await(cluster.operator.admin().createFeed("wide", tables, 1_000));
+        pass(2);
+
+        var claims = Futures.all(IntStream.range(0, wide.streams())
+                .mapToObj(stream -> cluster.operator.call(new ClaimOffset(wide.id(), stream, 0, 1, Offset.NONE)))
+                .toList());
+        var ofANarrowFeed = cluster.operator
+                .call(new FindOffset(changes.id(), 0, Goal.LATEST, 0))
+                .thenApply(end -> world.nowMicros());
+        long began = world.nowMicros();
+        long mostInAMillisecond = 0;
+        while (!claims.isDone()) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            world.runFor(Duration.ofMillis(1));
+            mostInAMillisecond = Math.max(mostInAMillisecond, threads.getCurrentThreadAllocatedBytes() - before);
+        }
+
+        assertThat(world.await(claims)).hasSize(wide.streams());
+        assertThat(mostInAMillisecond).isLessThan(20_000_000);
+        assertThat(world.await(ofANarrowFeed) - began).isLessThan(100_000);
+    }
+
     private void assertLocatesCheaply(Feed feed, int streams) {
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
         for (Edge edge : Edge.values()) {
             long before = threads.getCurrentThreadAllocatedBytes();
             world.await(cluster.operator.call(
