@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
+import braid.client.ReadOptions;
 import braid.host.Disk;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
@@ -151,18 +152,39 @@ class ErasureTest extends Story {
 
     @Test
     void whatIsTrimmedBySizeLeavesTheJournalsToo() {
+        trimBySizeAfter(this::saveTheSecret);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    /** Some of the producers have their intake in the shard that is not trimmed. */
+    @ExpectedToFail
+    void andTheJournalOfAKafkaProducersIntake() {
+        world.await(cluster.operator.admin().createTable("cards", 20, "", 1));
+        trimBySizeAfter(() -> {
+            for (int i = 0; i < 6; i++) {
+                HandProducer producer = new HandProducer(cluster, "", i % 3);
+                var batch = producer.numbered(0, 0, HandProducer.record(1, keyIn(0), SECRET));
+                assertThat(world.await(producer.send(HandProducer.to("cards", 0, batch)))
+                                .errorCode())
+                        .isZero();
+            }
+        });
+
+        assertThat(read(ReadOptions.feed("cards").untilNow())).isEmpty();
+        assertThat(filesWithTheSecret()).as(ExpectedToFail.SYMPTOM).isEmpty();
+    }
+
+    private void trimBySizeAfter(Runnable save) {
         Admin admin = cluster.operator.admin();
         world.await(admin.previewSettings(Duration.ofDays(1), 20_000L, null).thenCompose(admin::changeSettings));
         pass(70);
-        saveTheSecret();
-
+        save.run();
         for (int i = 0; i < 15; i++) {
             writer.write(orders, keyIn(0), world.noise(2_000));
             world.runUntil(writer::isDone);
         }
         pass(10);
-
-        assertThat(filesWithTheSecret()).isEmpty();
     }
 
     @Test
