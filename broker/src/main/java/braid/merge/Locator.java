@@ -9,6 +9,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Lineage;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
@@ -20,6 +21,7 @@ import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ClosePast;
+import braid.shard.ShardProtocol.FindSizeTrim;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
@@ -61,7 +63,8 @@ public final class Locator {
                     }
                     return locateIn(feed, request);
                 })
-                .thenApply(found -> new Located(found.stamp(), recoveries, found.earliestAt(), found.leaderEpochs()));
+                .thenApply(found -> new Located(
+                        found.stamp(), recoveries, found.earliestAt(), found.leaderEpochs(), found.trimmedBySize()));
     }
 
     private CompletableFuture<Located> locateIn(@Nullable Feed feed, Locate request) {
@@ -135,9 +138,26 @@ public final class Locator {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
         return highest(shards, FixStart::new)
                 .thenCompose(stamp -> stamp == Stamps.NONE
-                        ? completedFuture(Stamps.NONE)
-                        : closePast(stamp, feed, views, shards).thenApply(epochs -> stamp))
-                .thenApply(earliestAt -> new Located(start, 0, earliestAt, List.of()));
+                        ? completedFuture(new Located(start, 0))
+                        : closePast(stamp, feed, views, shards)
+                                .thenCompose(epochs -> findSizeTrim(stamp, feed, views, shards))
+                                .thenApply(trimmed -> new Located(start, 0, stamp, List.of(), trimmed)));
+    }
+
+    /** For several streams it takes all of the feed that is in their shards, so that its work does not grow with their number. */
+    private CompletableFuture<Long> findSizeTrim(long earliestAt, Feed feed, List<View> views, BitSet shards) {
+        int stream = views.size() == 1 ? views.get(0).stream() : View.WHOLE_FEED;
+        List<Layout> layouts = stream >= 0 && views.get(0).followsLayouts()
+                ? feed.keptLayouts()
+                : feed.layouts().subList(0, 1);
+        var byLayout = layouts.stream()
+                .map(layout -> feed.partitionsOf(stream, layout))
+                .distinct()
+                .toList();
+        IntFunction<PartitionSet> partitionsIn = shard -> PartitionSet.union(byLayout.stream()
+                .map(byShard -> byShard.getOrDefault(shard, PartitionSet.NONE))
+                .toList());
+        return highest(shards, shard -> new FindSizeTrim(shard, partitionsIn.apply(shard), earliestAt));
     }
 
     /**

@@ -14,6 +14,7 @@ import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.FindSizeTrim;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
@@ -221,6 +222,22 @@ public final class Retention {
                             : shard.submit(new Command.MoveStart(through, true));
                 })
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
+    }
+
+    public CompletableFuture<Stamped> findSizeTrim(Shard shard, FindSizeTrim request) {
+        long start = shard.marks().startAt(request.earliestAt());
+        long lapsed = ledgerOf(shard).lapsedThrough(shard);
+        return start <= lapsed || !mayBeTrimmedBySize(start)
+                ? CompletableFuture.completedFuture(new Stamped(Stamps.NONE))
+                : earliest(shard, request.partitions(), start)
+                        .thenApply(last -> new Stamped(last > lapsed ? last : Stamps.NONE));
+    }
+
+    /** A trim by age can be ahead of its record, as on full disks. So where a limit may only have been lifted, the date must agree. */
+    private boolean mayBeTrimmedBySize(long stamp) {
+        ClusterSettings settings = context.catalog().settings();
+        long ageMillis = context.clock().millis() - context.catalog().dates().millisOf(stamp);
+        return settings == null || settings.limitsSize() || ageMillis < settings.retentionMillis();
     }
 
     /** Returns for each shard the end of the last file that must go, once so many more bytes have come. */

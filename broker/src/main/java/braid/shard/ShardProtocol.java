@@ -175,6 +175,14 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(74)
     public record FixStart(int shard) implements ToShard<Stamped> {}
 
+    /**
+     * Asks up to which stamp a start at the earliest lacks changes of some partitions that the size limit took, or for 0.
+     *
+     * @param earliestAt see {@link braid.model.Lineage}
+     */
+    @Tag(382)
+    public record FindSizeTrim(int shard, PartitionSet partitions, long earliestAt) implements ToShard<Stamped> {}
+
     /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
     @Tag(75)
     public record ClosePast(int shard, long stamp) implements ToShard<Epoch> {}

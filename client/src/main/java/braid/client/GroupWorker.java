@@ -9,7 +9,9 @@ import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.ReadProtocol.Described;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ public final class GroupWorker implements Source {
     private final SubscriptionSet intake;
     private final HeldStreams holdings;
     private final Membership membership;
+    private volatile Optional<Instant> trimmedBySize = Optional.empty();
     private @Nullable Batch inHand;
 
     /** The next batch, which waits for the coordinator's word on a recovery. */
@@ -185,7 +188,15 @@ public final class GroupWorker implements Source {
                         intake.close("worker");
                     }
                 })
-                .thenApply(joined -> this);
+                .thenApply(joined -> {
+                    trimmedBySize = opener.trimmedBySize(described);
+                    return this;
+                });
+    }
+
+    /** If this worker has made its group, returns what {@link Reader#trimmedBySize} would for the group's start. */
+    public Optional<Instant> trimmedBySize() {
+        return trimmedBySize;
     }
 
     private void doChores() {

@@ -8,9 +8,11 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class Reader implements Source {
     private final SubscriptionSet intake;
     private final List<Cursor> start;
+    private final Optional<Instant> trimmedBySize;
     private final Map<Integer, Subscription> streams = new ConcurrentSkipListMap<>();
     private volatile @Nullable Batch atHandOff;
 
-    Reader(SubscriptionSet intake, List<Cursor> start) {
+    Reader(SubscriptionSet intake, List<Cursor> start, Optional<Instant> trimmedBySize) {
         this.intake = intake;
         this.start = start;
+        this.trimmedBySize = trimmedBySize;
         intake.onAllComplete(intake.inbox::complete);
         // A node opens streams in the order of asking, and thousands take a while. So the oldest go first.
         start.stream()
@@ -52,6 +56,14 @@ public final class Reader implements Source {
     /** Returns the cursor at which each stream began. */
     public List<Cursor> start() {
         return start;
+    }
+
+    /**
+     * For a start at the earliest, returns the time up to which the feed lacks changes that {@code retention.size} removed before
+     * their retention was over. It is empty if this reader misses none.
+     */
+    public Optional<Instant> trimmedBySize() {
+        return trimmedBySize;
     }
 
     /** Returns the stamp up to which a reader until now is sure to read. Its last batches may reach beyond. */

@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.ReadProtocol.Describe;
@@ -14,9 +15,11 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -26,6 +29,7 @@ final class ReaderOpener {
     private final PageRouter switchboard;
     private final ReadOptions options;
     private final long askedAt;
+    private long trimmedBySize = Stamps.NONE;
 
     ReaderOpener(LoopGate gate, PageRouter switchboard, ReadOptions options) {
         this.gate = gate;
@@ -50,7 +54,7 @@ final class ReaderOpener {
     private CompletableFuture<Reader> openAt(Described described, List<Integer> streams, List<Cursor> expired) {
         return cursors(described, streams)
                 .thenCompose(cursors -> openIntake(described, streams).thenCompose(intake -> {
-                    Reader reader = new Reader(intake, cursors);
+                    Reader reader = new Reader(intake, cursors, trimmedBySize(described));
                     if (!options.start.isEarliest()
                             || options.start.cursors.size() == cursors.size()
                             || cursors.equals(expired)) {
@@ -137,7 +141,22 @@ final class ReaderOpener {
     }
 
     private CompletableFuture<Located> locate(Locate request) {
-        return switchboard.nodes.call(request.delayedBy(switchboard.nodes.loop.nowMicros() - askedAt), options.via);
+        return switchboard
+                .nodes
+                .call(request.delayedBy(switchboard.nodes.loop.nowMicros() - askedAt), options.via)
+                .thenApply(found -> {
+                    if (request.edge() == Edge.EARLIEST && options.start.isEarliest()) {
+                        trimmedBySize = found.trimmedBySize();
+                    }
+                    return found;
+                });
+    }
+
+    /** Tells that of the start which was located last. See {@link Reader#trimmedBySize}. */
+    Optional<Instant> trimmedBySize(Described described) {
+        return trimmedBySize == Stamps.NONE
+                ? Optional.empty()
+                : Optional.of(described.dates().timeOf(trimmedBySize));
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {

@@ -116,9 +116,15 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      * A start, and the parts of its {@link Lineage}. Groups store it.
      *
      * @param leaderEpochs for each of the request's streams, or empty
+     * @param trimmedBySize for the earliest, the stamp up to which it lacks changes that the size limit took, or 0
      */
     @Tag(35)
-    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs) implements Message {
+    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize)
+            implements Message {
+        public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs) {
+            this(stamp, recoveries, earliestAt, leaderEpochs, Stamps.NONE);
+        }
+
         public Located(long stamp, int recoveries) {
             this(stamp, recoveries, Stamps.NONE, List.of());
         }

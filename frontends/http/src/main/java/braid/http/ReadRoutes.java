@@ -13,6 +13,7 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.host.Loop;
+import braid.json.ChangeWriter;
 import braid.json.GroupView;
 import braid.json.Starts;
 import braid.link.Futures;
@@ -73,10 +74,16 @@ final class ReadRoutes {
         } else if (query.group().isPresent()) {
             readForGroup(exchange, query, query.group().get());
         } else {
-            exchange.when(
-                    exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)),
-                    reader -> new ResponsePump(site, exchange, query, reader, null).start());
+            exchange.when(exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)), reader -> {
+                tellOfTrim(exchange, reader);
+                new ResponsePump(site, exchange, query, reader, null).start();
+            });
         }
+    }
+
+    private static void tellOfTrim(Exchange exchange, Reader reader) {
+        reader.trimmedBySize()
+                .ifPresent(through -> exchange.headers().set("Braid-Trimmed-By-Size", ChangeWriter.time(through)));
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -155,6 +162,7 @@ final class ReadRoutes {
      */
     private CompletableFuture<Cursor> tryStart(Exchange exchange, ReadOptions options) {
         return exchange.client().openReader(options.untilNow()).thenCompose(reader -> {
+            tellOfTrim(exchange, reader);
             CompletableFuture<Cursor> served = new CompletableFuture<>();
             Loop.Timer timeout = site.loop.schedule(
                     Site.PATIENCE.toMillis() * 1000,

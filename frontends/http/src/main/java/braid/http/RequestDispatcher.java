@@ -41,7 +41,9 @@ final class RequestDispatcher {
         if (origin != null) {
             exchange.headers()
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, Braid-Cursor");
+                    .set(
+                            HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
+                            "Retry-After, Braid-Cursor, Braid-Trimmed-By-Size");
         }
     }
 

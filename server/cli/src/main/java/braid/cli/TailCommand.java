@@ -20,6 +20,7 @@ import braid.model.HandOff;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -133,6 +134,7 @@ final class TailCommand extends ClientCommand {
         }
         try (Reader reader = awaitPatiently(
                 client, () -> client.openReader((untilNow ? options.untilNow() : options).from(asOfNow(start))))) {
+            reader.trimmedBySize().ifPresent(this::tellOfTrim);
             if (!untilNow && startsRetired(client, reader)) {
                 terminal()
                         .err()
@@ -143,6 +145,14 @@ final class TailCommand extends ClientCommand {
             StreamFinder streams = awaitPatiently(client, () -> StreamFinder.of(client, reader, untilNow));
             print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
         }
+    }
+
+    private void tellOfTrim(Instant through) {
+        terminal()
+                .err()
+                .println(
+                        "retention.size has removed changes of '%s' before their retention was over. None after %s is missing."
+                                .formatted(feed, ChangeWriter.time(through)));
     }
 
     private Start asOfNow(Start start) {
@@ -197,6 +207,7 @@ final class TailCommand extends ClientCommand {
             }
             return client.joinAsync(untilNow ? options.untilNow() : options);
         });
+        worker.trimmedBySize().ifPresent(this::tellOfTrim);
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
         // As a resource, a failure to leave does not hide the failure that ended the reading.
         try (OnInterrupt interrupt = new OnInterrupt();

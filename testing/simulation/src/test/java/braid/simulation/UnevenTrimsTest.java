@@ -4,19 +4,26 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMES
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
+import braid.client.GroupOptions;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
+import braid.json.ChangeWriter;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +116,51 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
+    void onlyReadersOfWhatAFloodHasPushedOutAreTold() {
+        start(
+                new Plan(3, 2, new Policy(Policy.DEFAULT.retention(), 40_000, Policy.DEFAULT.replaceAfter()), SMALL),
+                20,
+                1);
+        for (String table : List.of("billing", "later")) {
+            world.await(cluster.operator.admin().createTable(table, 20, "", 2));
+        }
+        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), "young"))
+                .stamp());
+        world.await(cluster.operator.writer().put("billing", keyIn(0), "in the quiet shard"));
+        assertThat(trimmedBySize(ReadOptions.feed("billing"))).isEmpty();
+        while (trimmedThroughIn(1) == 0) {
+            flood();
+        }
+        world.await(cluster.operator.writer().put("later", keyIn(1), "kept"));
+
+        assertThat(read(ReadOptions.feed("billing").untilNow())).hasSize(1);
+        assertThat(trimmedBySize(ReadOptions.feed("billing"))).contains(saved);
+        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(0, 1))).contains(saved);
+        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(1))).contains(saved);
+        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(0))).isEmpty();
+        assertThat(trimmedBySize(ReadOptions.feed("billing").from(Start.latest())))
+                .isEmpty();
+        assertThat(trimmedBySize(ReadOptions.feed("later"))).isEmpty();
+        var worker = world.await(
+                cluster.operator.joinAsync(GroupOptions.of("java", "billing").startingAt(Start.earliest())));
+        assertThat(worker.trimmedBySize()).contains(saved);
+        String header = "Braid-Trimmed-By-Size: " + ChangeWriter.time(saved);
+        assertThat(ask("GET /v1/tables/billing/changes?until_now=true", "")).contains(header);
+        assertThat(ask("GET /v1/tables/billing/changes?until_now=true&group=plain", ""))
+                .contains(header);
+        assertThat(ask("POST /v1/groups/team/workers", "{\"feed\":\"billing\"}"))
+                .contains(header);
+        assertThat(ask("GET /v1/tables/later/changes?until_now=true", ""))
+                .contains("kept")
+                .doesNotContain("Trimmed");
+
+        keep(Policy.DEFAULT.retention(), 0);
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(trimmedBySize(ReadOptions.feed("billing"))).contains(saved);
+    }
+
+    @Test
     void aKafkaConsumerThatCannotGetThoseChangesIsRefused() {
         floodOneShard();
         assertKafkaIsRefusedFromEarliest();
@@ -163,6 +215,7 @@ class UnevenTrimsTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
         assertThat(earliestOffset().beginning()).isEqualTo(3);
+        assertThat(trimmedBySize(ReadOptions.feed("orders"))).isEmpty();
     }
 
     @Test
@@ -225,6 +278,18 @@ class UnevenTrimsTest extends Story {
 
     private Offset earliestOffset() {
         return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
+    }
+
+    private Optional<Instant> trimmedBySize(ReadOptions options) {
+        try (Reader reader = world.await(cluster.operator.openReader(options.untilNow()))) {
+            return reader.trimmedBySize();
+        }
+    }
+
+    private String ask(String request, String body) {
+        StringBuilder heard = HttpCutTest.ask(cluster, 0, request, body);
+        await(() -> heard.toString().contains("}\n"));
+        return heard.toString();
     }
 
     private void keep(Duration retention, long bytes) {
