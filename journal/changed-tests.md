@@ -312,7 +312,46 @@ Changes that are not listed are mechanical (ports, signatures, shared set-up) or
 | `EventfulUpgradeTest`, `UpgradeTest`, `StoredFormatsTest` | Stricter. The exceptions are for the added release only, and it is asserted which groups are stopped. No stored line was removed. |
 | `DebeziumTest`, HTTP's `ManualTest` | As strict. They fail sooner when a program hangs or ends. |
 
-## Two scripts of known issues, not yet reviewed
+## Two scripts of known issues
 
 `kafka-group-stands-still-after-suspension` could not run once new Kafka groups stayed stopped after a recovery. It now runs `group accept-new`, as the manual says; its verdict is unchanged.
 `empty-node-at-a-new-address-never-joins` showed its bug in two runs of three, so it is listed as `sometimes`.
+
+## Review of the changes after 0.6.1
+
+A model that wrote none of these changes read every hunk that removes a line of a test or checker, and every deleted script. It ran no earlier form unless a row says so. Changes that are not listed are mechanical or stricter.
+
+| Test or check | Verdict |
+| --- | --- |
+| The two scripts above | The first was as strict. `sometimes` was **looser,** since a fix would go unnoticed. Both are deleted, with their bugs. |
+| kafka/06's expected failure in `PlainProducersTest` | Right, since its fix was undone. The checks after its symptom do not run. A second fix and its test came and went. |
+| `AllLimitsTest` | **Overwritten** by another test of that name, which lacks the layout of 100 MB, the long prefixes and the 7,000 groups. **Restored** as `LongestListingsTest`. |
+| `SimHttpTeam` | Two narrow excuses, both right. A page owes all changes only if no second worker was hired before its answer. A whole feed's commit may get `NOT_FOUND` only after an unnamed rollback. |
+| `SimTeam`, `SlowReadersTest`, the groups' `MemoryTest`, `WorkersErrorsTest`, `member.go` | Stricter. |
+| `SuspendedTokensTest`, `StoppedGroupsTest`, two survivors | **Reversed by design.** Their agreement was no proof, so a needless stop is now demanded. |
+| Recoveries in `LaggingNodeTest`, the audit and the rig | As strict. They make the new permit, and a new test demands the refusal without it. |
+| `SoleCopyTest`, `LostBatchesTest` | The same assertions. Each needs a harder fault to reach them. |
+| `KafkaStartsTest` | As strict on skips. A commit beyond the end is now refused, and stored ones of old releases are still covered. |
+| `LeftoversTest` | It pinned a hang-up that lost writes. The doctor's and the log's checks stay. |
+| `FlinkTest` | Stricter with the manual's new start. **The promise is weaker:** the default start is still expected to fail. |
+| `DebeziumTest`, `StreamsTest`, `ReplicaTest` | As strict. One forced order has moved to `ReplicaTest`. Its killed copy now waits for a commit first, which is **narrower.** |
+| `FuzzTest` | Stricter, but for SASL's requests, which need no answer also on plain nodes. |
+| The command line's `MemoryTest` | **Easier:** two floods now read while they send, since a node may close a client that does not. |
+| `ReaderLimitsTest` | The same limit, from `latest`. |
+| `NativeSecurityTest`, `KafkaSecurityTest` | As strict, for the new rule on groups. A revoked client's close may repeat the refusal. |
+| `LimitsTest`, `EventSourceTest`, `StalledReadersTest` | As strict. The limit is asked at a path that it still covers, on a new connection, and after the node has seen the hang-ups. |
+| `ProxyTest` | As strict. The Python program now retries, and its next line must be the next change. |
+| `stored-formats.txt` | A class's name. No field has changed. |
+| Seventeen scripts of known issues | Deleted for ordinary tests or other expected failures. Many successors are simulated, which is narrower. They were not compared one by one. |
+
+### The proofs
+
+Each was read, and no refutation was built.
+
+| Proof | Verdict |
+| --- | --- |
+| [Kafka offsets after an unnamed rollback](unnamed-rollbacks.md) | It holds for a client that brings only an offset. **Not for a group's member,** which also brings its id. If a cold start ended all memberships and refused their commits, they would resume at the stored commit, at the cost of repeats. |
+| [Tokens after an unnamed rollback](rights-that-end.md) | It holds. |
+| [Lookalikes](lookalikes.md): given-up nodes, a lone founder, empty founders, a drill, the absent voter | They hold. |
+| A newer folder in a restore | **Incomplete.** Besides keeping or dropping the longest log, nodes could stop and ask if it has a cold start that both others lack. A restore has an operator at hand. |
+| An announcement after a power cut | It holds only for today's command. The operator knows which shards are meant. |

@@ -10,6 +10,6 @@
 
 **Cost.** None measured.
 
-**Test.** `DefinitionsTest`, `AllLimitsTest`.
+**Test.** `DefinitionsTest`, `LongestListingsTest`.
 
 **Left.** A flood can still fill the queue of the catalog's changes, or the room for measuring groups, and a revocation, seek or drop then gets `OVERLOADED`.

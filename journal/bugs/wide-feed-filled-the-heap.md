@@ -10,6 +10,6 @@
 
 **Cost.** A large answer is chunked.
 
-**Test.** `AllLimitsTest`.
+**Test.** `LongestListingsTest`.
 
 **Left.** `braid feed show` builds it whole in its own process.

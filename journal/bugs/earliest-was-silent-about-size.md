@@ -1,0 +1,23 @@
+# A read from earliest did not say that a flood had removed its changes
+
+**Found by** a tester of 0.5.0's clients (07, later the case flood-evicts-another-table).
+
+**How it showed.** Under `retention.size`, one table's flood removed another's young changes. `tail --from earliest` printed the rest, and no word of it.
+
+**Cause.** A shard's files hold all tables, and a start at `earliest` did not ask why changes were gone.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the quiet table's changes | Not built. A trim would have to rewrite files, also on full disks. |
+| Refuse the start, as for Kafka | Not built. Under a steady limit nobody could start there. A start by time already gives that error. |
+| Report that the shard was trimmed | Not built. Every table would be told, also one made since. |
+| Report the last removed change of the reader's partitions, if it is beyond the shard's `Lapse` | Taken. |
+
+**Fix.** Once the start is fixed, each shard is asked for that change. Its time reaches `trimmedBySize()`, the header `Braid-Trimmed-By-Size` and `tail`'s error output.
+
+**What stays.** The changes are still removed, as the limit asks, and a program that does not look learns nothing. Of a group, only the worker or HTTP request that makes it is told, and a seek is not.
+It can say too much: a reader of several streams is judged by all of the feed in their shards, and a prefix feed by its partitions. The removed change may by now be past retention. Once the limit is lifted, the clock must call the trim young.
+
+**Cost.** One more question to each shard for a start at `earliest` after any trim, and a field in a group's record.
+
+**Test.** `UnevenTrimsTest.onlyReadersOfWhatAFloodHasPushedOutAreTold`. It uses the new methods, so it was not run without the fix.

@@ -1,0 +1,11 @@
+# On slow disks, a light writer stopped a busy table
+
+**Found by** a tester of suspected bugs (suspects/20).
+
+**How it showed.** With syncs of 0.1 s, forty producers saved nothing for 12 s once another table got small writes.
+
+**Cause.** The gate tightened, so its queue outlasted the copies' deadlines. A late copy was refused only with an entry, and held the gate for that sync. By then the next was late too.
+
+**Fix.** A copy that is late at its turn is refused at once. No cost is known.
+
+**Test.** `LateAtTheGateTest`: the longest pause fell from 21 s to 3.3 s. Its limit is the script's 5 s. My first guess of 2 s failed with the fix, and pauses reach 1.8 s without a light writer.
