@@ -280,8 +280,8 @@ final class Intake {
     }
 
     private void load() {
-        Register stored = shard.registers().get(HEAD);
-        headStamp = stored == null ? Put.ABSENT : stored.stamp();
+        behind &= headStamp == storedHeadStamp(); // Or the unknown numbers may be those of an entry that it had missed.
+        headStamp = storedHeadStamp();
         head = readHead();
         List<Put> renames = renames();
         if (!renames.isEmpty()) {
@@ -616,8 +616,11 @@ final class Intake {
         }
     }
 
-    /** Removes the last rounds of a burst, which no next round has removed. */
+    /** Takes up what a predecessor's last entries have brought, and removes the last rounds of a burst. */
     private void tidy() {
+        if (!committing && headStamp != storedHeadStamp()) {
+            startOver(List.of(), moved());
+        }
         findStalled();
         advance();
         if (!committing && open.stream().allMatch(this::isSettled) && !finished.isEmpty()) {
@@ -683,6 +686,11 @@ final class Intake {
 
     private long uptime() {
         return context.loop().nowMicros() - startedAt;
+    }
+
+    private long storedHeadStamp() {
+        Register stored = shard.registers().get(HEAD);
+        return stored == null ? Put.ABSENT : stored.stamp();
     }
 
     private Head readHead() {

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
 import braid.client.ReadOptions;
+import braid.model.ChangeFormat;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol;
 import braid.shard.Command.Append;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
+import braid.topic.TopicProtocol.Submit;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +118,40 @@ final class IntakeOutagesTest extends Story {
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer", "retried");
     }
 
+    /** The other shard's new leader fetches that round, and so refuses the one before while the intake commits the next. */
+    @Test
+    void aRoundThatIsCommittedAfterAHandoverIsCalledOffIsNotTakenForALoss() {
+        assertThat(world.await(send(0, 2, "third", OTHER))).isTrue();
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        commitAfterAHandoverIsCalledOff("fourth", OTHER);
+        handOver(OTHER);
+        world.runFor(500_000);
+
+        stallTheIntakesDisks(true);
+        var unused = send(0, 3, "fifth", OTHER);
+        network.intercept(null);
+        world.runFor(300_000);
+        stallTheIntakesDisks(false);
+        pass(2);
+
+        assertThat(world.await(send(0, 3, "fifth", OTHER))).isTrue();
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third", "fourth", "fifth");
+    }
+
+    @Test
+    void suchARoundIsFinishedThoughNoProducerWritesAgain() {
+        pass(2);
+        commitAfterAHandoverIsCalledOff("third", INTAKE, OTHER);
+        pass(10);
+
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third");
+        assertThat(valuesIn(INTAKE)).containsExactly("first", "third");
+    }
+
     /** The leader then fetches the intake's parts, and the intake forwards them too. */
     @Test
     void aHandoverThatIsCalledOffSavesNoPartTwice() {
@@ -186,6 +225,45 @@ final class IntakeOutagesTest extends Story {
 
         assertThat(storedRounds()).isEmpty();
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third");
+    }
+
+    /** The round is proposed while the successor catches up with an earlier entry. Its producer does not try again. */
+    private void commitAfterAHandoverIsCalledOff(String value, int... shards) {
+        ByteWriter records = new ByteWriter();
+        for (int target : shards) {
+            ChangeFormat.writeRecord(
+                    records, Bytes.utf8(keyIn(target)), 0, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, 1);
+        }
+        var batch = new ProducerBatch(orders.id(), 0, 1, 0, 0, shards.length, records.view());
+        SimNode leader = leaderOf(INTAKE);
+        var shard = SimCluster.shardOn(leader, INTAKE);
+        cluster.votersOf(INTAKE).stream()
+                .filter(node -> node != leader)
+                .forEach(node -> network.delay(node.name(), Duration.ofMillis(30)));
+        var earlier = shard.update(List.of(new Put("earlier", Put.ANY, null)));
+        world.runFor(2_000);
+        handOver(INTAKE);
+        world.runFor(18_000);
+        var unused = leader.node().context().leaders().callOnce(new Submit(INTAKE, false, List.of(batch), null, ""));
+        world.runFor(22_000);
+        stallTheIntakesDisks(true);
+        world.runUntil(() -> earlier.isDone() && !shard.replica().isLeader());
+        world.runUntil(shard.replica()::isLeader);
+        network.heal();
+        stallTheIntakesDisks(false);
+        world.runFor(100_000);
+    }
+
+    private void handOver(int shard) {
+        leaderOf(shard)
+                .node()
+                .shards()
+                .replicas()
+                .transferLeadership(shard, followerOf(shard).id());
+    }
+
+    private void stallTheIntakesDisks(boolean stalled) {
+        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setStalled(stalled));
     }
 
     private void restartTheIntakesLeader() {
