@@ -99,11 +99,22 @@ public final class Loss {
      * is recovered, every later write is. Until then nothing of them is lost, and a stream that has given them away goes on.
      */
     boolean isNewTo(Write write, BitSet differing, boolean gaveThemAway) {
-        if (differing.stream().anyMatch(shard -> answeredAtByShard.getOrDefault(shard, Write.NEVER) < write.sentAt)) {
+        if (wasAnyRecoveredBefore(differing, write.sentAt)) {
             return true;
         }
         boolean anyShardCounts = keptByShard.size() <= 1 || (lastShardAt < write.sentAt && !gaveThemAway);
         return concerns(write) && endedAt < write.sentAt && (anyShardCounts || differing.get(write.shard()));
+    }
+
+    /** Returns the shards that are recovered by force, of which a restore has none. */
+    BitSet shards() {
+        BitSet shards = new BitSet();
+        keptByShard.keySet().stream().filter(shard -> shard >= 0).forEach(shards::set);
+        return shards;
+    }
+
+    boolean wasAnyRecoveredBefore(BitSet shards, long moment) {
+        return shards.stream().anyMatch(shard -> answeredAtByShard.getOrDefault(shard, Write.NEVER) < moment);
     }
 
     boolean concerns(Write write) {

@@ -224,22 +224,28 @@ public final class Reading {
         }
         strays.forEach(stray -> differing.set(stray.write.shard()));
         for (Delivery each : delivered) {
-            boolean gaveThemAway = !differing.isEmpty()
-                    && view.existsIn(feed)
-                    && view.partitionsAt(feed, each.position.stamp()).keySet().stream()
-                            .noneMatch(differing::get);
             require(
-                    !loss.isNewTo(each.write, differing, gaveThemAway),
+                    !loss.isNewTo(each.write, differing, hasGivenAway(feed, differing, each.position)),
                     "A reader went on from lost changes to new ones",
                     this,
                     each.write,
                     difference);
         }
+        // A stream that needs the shards no more is served until they are recovered: their nodes may yet return.
+        boolean predatesRecovery = reached != null
+                && hasGivenAway(feed, loss.shards(), reached)
+                && !loss.wasAnyRecoveredBefore(loss.shards(), openedAt);
         require(
-                toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) : abandoned),
+                toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) || predatesRecovery : abandoned),
                 "A reader of lost changes was not told",
                 this,
                 difference);
+    }
+
+    private boolean hasGivenAway(Feed feed, BitSet shards, Position position) {
+        return !shards.isEmpty()
+                && view.existsIn(feed)
+                && view.partitionsAt(feed, position.stamp()).keySet().stream().noneMatch(shards::get);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
