@@ -29,14 +29,18 @@ final class EpochsTest extends Story {
         start(3, 2, 20, 1);
     }
 
-    @Test
-    void epochsFallAfterSuchARestoreUnlessAWorkerNamesAMinimum() {
-        var backup = backUp();
-        pass(60);
-        long lost = epochOfANewWorker(options());
-        restore(backup, Duration.ofHours(-1));
+    @ExpectedToFail
+    void epochsRiseAcrossSuchARestore() {
+        long lost = loseAnEpoch();
 
-        assertThat(epochOfANewWorker(options())).isLessThan(lost);
+        assertThat(epochOfANewWorker(options())).as(ExpectedToFail.SYMPTOM).isGreaterThan(lost);
+    }
+
+    @Test
+    void theyDoOnceAWorkerNamesAMinimum() {
+        long lost = loseAnEpoch();
+        epochOfANewWorker(options());
+
         long raised = epochOfANewWorker(options().minEpoch(lost + 1));
         assertThat(raised).isGreaterThan(lost);
         assertThat(epochOfANewWorker(options())).isGreaterThan(raised);
@@ -95,6 +99,14 @@ final class EpochsTest extends Story {
 
         await(team::isCaughtUp);
         assertThat(later).allMatch(team::hasProcessed);
+    }
+
+    private long loseAnEpoch() {
+        var backup = backUp();
+        pass(60);
+        long lost = epochOfANewWorker(options());
+        restore(backup, Duration.ofHours(-1));
+        return lost;
     }
 
     private GroupOptions options() {

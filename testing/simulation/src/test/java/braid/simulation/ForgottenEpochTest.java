@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -32,6 +35,32 @@ class ForgottenEpochTest extends Story {
         others.forEach(SimNode::restart);
         awaitHealth();
 
+        forgetTheEpoch();
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(prices().from(Start.after(cursor))));
+    }
+
+    @ExpectedToFail
+    void soIsOneWhoseChangesWereLostInARollbackThatNobodyNames() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
+        world.await(cluster.operator.admin().createTable("prices", 1));
+        var snapshot = backUp();
+        put("prices", 1);
+        ReadOptions resumed = prices().from(Start.after(read(prices()).get(0).cursor()));
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(snapshot.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(resumed));
+
+        forgetTheEpoch();
+
+        assertThat(catchThrowable(() -> read(resumed)))
+                .as(ExpectedToFail.SYMPTOM)
+                .isNotNull();
+    }
+
+    private void forgetTheEpoch() {
         for (int terms = 0; terms < 270; terms++) {
             SimNode leader = leaderOf(0);
             SimNode next = followerOf(0);
@@ -43,8 +72,6 @@ class ForgottenEpochTest extends Story {
         put("orders", 200);
         pass(45);
         put("prices", 1);
-
-        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(prices().from(Start.after(cursor))));
     }
 
     private static ReadOptions prices() {

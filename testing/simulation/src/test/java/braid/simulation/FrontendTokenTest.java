@@ -145,6 +145,34 @@ final class FrontendTokenTest {
         assertThat(logIn(secret).errorMessage()).contains("revoked");
     }
 
+    @ExpectedToFail
+    void aRevokedTokenIsRefusedAfterARollbackThatNobodyNames() throws IOException {
+        List<SimHost> nodes = List.of(world.host("node0"), world.host("node1"), world.host("node2"));
+        world.await(admin.admin().createTable("orders", 1));
+        String secret =
+                world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
+        world.runFor(Duration.ofSeconds(1));
+        var snapshot = nodes.stream().map(node -> node.disk().copy()).toList();
+        world.await(admin.tokens().revoke("leaver"));
+        nodes.forEach(SimHost::kill);
+        for (int node = 0; node < 3; node++) {
+            nodes.get(node).disk().restore(snapshot.get(node));
+            nodes.get(node).restart();
+            start(node);
+        }
+        world.runFor(Duration.ofSeconds(10));
+
+        var described = BraidClient.builder()
+                .servers(SimNode.addressOf(1))
+                .token(secret)
+                .loop(host.loop(), host.network())
+                .build()
+                .describe("orders");
+        world.runUntil(described::isDone);
+
+        assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
     /** librdkafka gives up its queued requests if a handshake is broken off. */
     @Test
     void aNodeInTroubleHangsUpOnlyAfterTheHandshake() {

@@ -12,9 +12,8 @@ import braid.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 
-/** The limits that docs/kafka.md states for idempotent producers. Each batch here has the very bytes of a sound new one, so it is saved. */
+/** Idempotent producers whose retry, or whose overtaken batch, has the very bytes of a sound new one. */
 final class KafkaLimitsTest extends Story {
     @BeforeEach
     void start() {
@@ -22,29 +21,32 @@ final class KafkaLimitsTest extends Story {
     }
 
     /** Another send of kafkajs, which hangs at a dead node, holds the number that it took back. */
-    @Test
-    void aRetryThatComesWithTheNextNumberIsSavedAgain() {
+    @ExpectedToFail
+    void aRetryThatComesWithTheNextNumberIsSavedOnce() {
         produce(0, 0, Bytes.utf8("key"), "paid", 1_000);
         produce(0, 1, Bytes.utf8("key"), "paid", 2_000);
 
-        assertThat(values()).containsExactly("paid", "paid");
+        assertThat(values()).containsOnly("paid").hasSizeLessThan(3);
+        assertThat(values()).as(ExpectedToFail.SYMPTOM).hasSize(1);
     }
 
-    @Test
-    void aRetryWithoutAKeyThatGoesToAnotherPartitionIsSavedAgain() {
+    @ExpectedToFail
+    void aRetryWithoutAKeyThatGoesToAnotherPartitionIsSavedOnce() {
         produce(0, 0, null, "paid", 1_000);
         produce(1, 0, null, "paid", 2_000);
 
-        assertThat(values()).containsExactly("paid", "paid");
+        assertThat(values()).containsOnly("paid").hasSizeLessThan(3);
+        assertThat(values()).as(ExpectedToFail.SYMPTOM).hasSize(1);
     }
 
     /** Only a frontend compares them, and after a restart or a failover none has seen both. */
-    @Test
-    void aKeyThatIsSentToTwoPartitionsIsSavedInTheOrderOfArrival() {
+    @ExpectedToFail
+    void aKeyThatIsSentToTwoPartitionsEndsOnItsLastValue() {
         produce(1, 0, Bytes.utf8("key"), "shipped", 2_000);
         produce(0, 0, Bytes.utf8("key"), "placed", 1_000);
 
-        assertThat(values()).containsExactly("shipped", "placed");
+        assertThat(values()).containsOnlyOnce("shipped").doesNotHaveDuplicates();
+        assertThat(values()).as(ExpectedToFail.SYMPTOM).endsWith("shipped");
     }
 
     private void produce(int partition, int sequence, @Nullable Bytes key, String value, long timestamp) {

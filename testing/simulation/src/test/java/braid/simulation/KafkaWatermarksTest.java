@@ -6,6 +6,7 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.simulation.SimCluster.Plan;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +149,25 @@ final class KafkaWatermarksTest extends Story {
         long end = fetch().get(1).highWatermark();
         network.intercept(null);
         assertThat(end).as(ExpectedToFail.SYMPTOM).isIn(-1L, 60_001L);
+    }
+
+    /** The records of the first partition keep it busy, while those of the second are slow to reach its node. */
+    @ExpectedToFail
+    void busyConsumersEndCoversAllThatWasAcknowledgedBeforeItsFetch() {
+        begin("");
+        fetch();
+        network.intercept((from, to, envelope, forward) -> forward.accept(
+                envelope, to.equals(node(0).name()) && from.startsWith("node") && !from.equals(to) ? 50_000 : 0));
+        List<Long> hidden = new ArrayList<>();
+        for (int round = 1; round <= 20; round++) {
+            save(2, this::keyOfStream);
+            long asked = offsets[1];
+            if (fetch().get(1).highWatermark() == asked) {
+                hidden.add(round - asked);
+            }
+        }
+
+        assertThat(hidden).as(ExpectedToFail.SYMPTOM).allMatch(records -> records == 0);
     }
 
     /** librdkafka cannot parse an answer with many short topics that have no partitions. */

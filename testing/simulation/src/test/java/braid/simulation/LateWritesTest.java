@@ -65,17 +65,30 @@ final class LateWritesTest extends Story {
         BraidClient first = cluster.client(host);
         putAll(first, "placed").forEach(world::await);
 
-        List<Runnable> heldUp = holdUpWritesFrom(sender -> !sender.equals(host.name()));
-        var unused = putAll(first, "paid");
-        world.runFor(50_000);
-        host.crash();
-        network.intercept(null);
-        world.runFor(Deadlines.LIFE_MICROS);
-        putAll(cluster.client(cluster.newHost("second")), "shipped").forEach(world::await);
-        assertThat(heldUp).isNotEmpty();
-        heldUp.forEach(Runnable::run);
+        payAndDieBeforeAnotherShips(host, first);
 
         assertAllEndShipped();
+    }
+
+    /** Its earlier copies came late, so it has lengthened their life. */
+    @ExpectedToFail
+    void norIsThatOfADeadWriterWhoseLinkWasSlow() {
+        startCluster(3, 3);
+        SimHost host = cluster.newHost("first");
+        BraidClient first = cluster.client(host);
+        network.intercept((from, to, envelope, wire) -> wire.accept(
+                envelope,
+                envelope.message() instanceof WriteProtocol.Write && from.equals(host.name()) ? 1_100_000 : 0));
+        putAll(first, "placed").forEach(world::await);
+
+        payAndDieBeforeAnotherShips(host, first);
+        pass(3);
+
+        List<String> values = read(ReadOptions.feed("notes").untilNow()).stream()
+                .map(Change::valueText)
+                .toList();
+        assertThat(values).containsSubsequence("placed", "shipped");
+        assertThat(values).as(ExpectedToFail.SYMPTOM).endsWith("shipped");
     }
 
     @Test
@@ -318,6 +331,18 @@ final class LateWritesTest extends Story {
 
         assertThat(world.await(paid)).isFalse();
         network.intercept(null);
+    }
+
+    private void payAndDieBeforeAnotherShips(SimHost host, BraidClient first) {
+        List<Runnable> heldUp = holdUpWritesFrom(sender -> !sender.equals(host.name()));
+        var unused = putAll(first, "paid");
+        world.runFor(50_000);
+        host.crash();
+        network.intercept(null);
+        world.runFor(Deadlines.LIFE_MICROS);
+        putAll(cluster.client(cluster.newHost("second")), "shipped").forEach(world::await);
+        assertThat(heldUp).isNotEmpty();
+        heldUp.forEach(Runnable::run);
     }
 
     /** Returns a list that fills with the means to let each go on. */

@@ -16,6 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -26,6 +30,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +157,40 @@ final class PinnedTablesTest extends Story {
 
         assertThat(answers.stream().map(this::offsetOf).sorted().toList())
                 .isEqualTo(LongStream.rangeClosed(1, 30).boxed().toList());
+    }
+
+    /** The survivor has the record, and has not heard that it is committed. */
+    @ExpectedToFail
+    void aRecordThatARecoveryKeepsIsReadAtItsAcknowledgedOffset() {
+        offsetOf(produce(1, plain(1, 1)));
+        SimNode leader = leaderOf(1);
+        List<SimNode> followers =
+                cluster.votersOf(1).stream().filter(node -> node != leader).toList();
+        followers.get(0).host.crash();
+        network.delay(followers.get(1).name(), Duration.ofMillis(50));
+        long acknowledged = offsetOf(produce(1, plain(1, 2)));
+        network.blackHoleConnections(leader.name());
+        leader.host.crash();
+        pass(3);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
+        assertThat(saved()).hasSize(2);
+
+        var asked = new FetchPartition()
+                .setPartition(1)
+                .setFetchOffset(acknowledged)
+                .setPartitionMaxBytes(1 << 20);
+        var request = new FetchRequestData()
+                .setMaxWaitMs(2_000)
+                .setTopics(List.of(new FetchTopic().setTopic(events.name()).setPartitions(List.of(asked))));
+        var reply = world.await(client.call(frontend, request, 12, FetchResponseData.class));
+        var record = FetchResponse.recordsOrFail(
+                        reply.responses().get(0).partitions().get(0))
+                .records()
+                .iterator()
+                .next();
+
+        assertThat(record.valueSize()).isEqualTo(2);
+        assertThat(record.offset()).as(ExpectedToFail.SYMPTOM).isEqualTo(acknowledged);
     }
 
     private long newProducer() {

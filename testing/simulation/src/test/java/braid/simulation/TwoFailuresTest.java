@@ -9,30 +9,59 @@ import org.junit.jupiter.api.Test;
 final class TwoFailuresTest extends Story {
     @Test
     void aNodeThatCrashesRightAfterAnothersDeathMayHaveAnOldDisk() {
-        start(3, 2, 20, 1);
-        Write before = save(keyIn(0));
-        node(2).host.crash();
-        node(1).host.crash();
-        node(1).restart();
+        Write before = crashRightAfterADeath();
 
         assertWritesWaitFor(node(2), before);
     }
 
     @Test
     void aNodeThatWasAbsentCannotStandInForOneThatHasJustFailed() {
+        Write before = failBeforeAnAbsentNodeCatchesUp();
+
+        assertWritesWaitFor(node(1), before);
+    }
+
+    @ExpectedToFail
+    void aMajorityServesThoughOneOfItCrashedRightAfterADeath() {
+        crashRightAfterADeath();
+
+        assertThat(writeAndWait().isAcknowledged()).as(ExpectedToFail.SYMPTOM).isTrue();
+    }
+
+    @ExpectedToFail
+    void aMajorityServesThoughOneOfItWasAbsent() {
+        failBeforeAnAbsentNodeCatchesUp();
+
+        assertThat(writeAndWait().isAcknowledged()).as(ExpectedToFail.SYMPTOM).isTrue();
+    }
+
+    private Write crashRightAfterADeath() {
+        start(3, 2, 20, 1);
+        Write before = save(keyIn(0));
+        node(2).host.crash();
+        node(1).host.crash();
+        node(1).restart();
+        return before;
+    }
+
+    private Write failBeforeAnAbsentNodeCatchesUp() {
         start(3, 2, 20, 1);
         node(2).host.crash();
         pass(11);
         Write before = save(keyIn(0));
         node(1).host.crash();
         node(2).restart();
+        return before;
+    }
 
-        assertWritesWaitFor(node(1), before);
+    private Write writeAndWait() {
+        Write waiting = new SimWriter(cluster).write(orders, keyIn(0), "later");
+        pass(20);
+        return waiting;
     }
 
     private void assertWritesWaitFor(SimNode third, Write before) {
-        Write waiting = new SimWriter(cluster).write(orders, keyIn(0), "later");
-        pass(20);
+        Write waiting = writeAndWait();
         assertThat(waiting.isAcknowledged()).isFalse();
 
         third.restart();

@@ -32,6 +32,13 @@ final class WorkersErrorsTest extends Story {
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
+    @ExpectedToFail
+    void soHasAPageThatIsFullAtOnce() {
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 15)))
+                .as(ExpectedToFail.SYMPTOM)
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
     /** The stream's own refusal comes after each page is full, or after it has been sent. */
     @ParameterizedTest
     @CsvSource({"1, 15", "1000, 60", "1, 110", "1000, 110"})
