@@ -27,11 +27,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [burst-of-groups-passed-the-room](burst-of-groups-passed-the-room.md) | A burst of groups, or growth in small steps, passed the heap's room |
+| [busy-consumers-end-is-old](busy-consumers-end-is-old.md) | A busy Kafka consumer's end is up to a second old (open) |
 | [busy-partition-starved-a-fetch](busy-partition-starved-a-fetch.md) | One live partition starved a Kafka consumer's others |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
+| [checker-wanted-an-error-before-the-recovery](checker-wanted-an-error-before-the-recovery.md) | The checker wanted `CURSOR_UNSAFE` before the recovery |
 | [checkpoint-outgrew-a-frame](checkpoint-outgrew-a-frame.md) | A large checkpoint ended all nodes of its shard, again at every start |
 | [checks-swallowed-by-callbacks](checks-swallowed-by-callbacks.md) | The simulation did not fail on wrong answers that a library's reader got |
 | [client-id-broke-log-lines](client-id-broke-log-lines.md) | A Kafka client could write lines of its own into a node's log |
@@ -91,6 +93,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
+| [earliest-was-silent-about-size](earliest-was-silent-about-size.md) | A read from earliest did not say that a flood had removed its changes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
 | [empty-node-never-joined](empty-node-never-joined.md) | An empty node that the catalog needed never joined |
@@ -146,6 +149,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [growth-taken-for-a-recovery](growth-taken-for-a-recovery.md) | A restart while one node grew to two recorded a forced recovery |
 | [guarded-commit-hung-in-an-outage](guarded-commit-hung-in-an-outage.md) | A guarded consumer could not commit in an outage |
+| [half-closed-read-was-cut](half-closed-read-was-cut.md) | A half-closed HTTP read was cut once its socket was full |
 | [hand-off-hid-an-expiry](hand-off-hid-an-expiry.md) | A hand-off hid a stream's expiry from an HTTP worker |
 | [hang-up-ended-a-node](hang-up-ended-a-node.md) | An HTTP client that hung up during its token's check ended the node |
 | [hasty-trim-expired-a-cursor](hasty-trim-expired-a-cursor.md) | A trim without its note expires a cursor that has missed nothing |
@@ -166,6 +170,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [intake-missed-its-own-round](intake-missed-its-own-round.md) | After a handover was called off, an intake missed its own last round |
 | [java-producer-failed-too-many-batches](java-producer-failed-too-many-batches.md) | After a forced recovery, a busy Java producer failed more batches than the manual says |
 | [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 (open for node-rdkafka) |
 | [journal-took-stray-files](journal-took-stray-files.md) | The journal destroyed an operator's files |
@@ -208,6 +213,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [left-out-revocation-discarded](left-out-revocation-discarded.md) | A left-out catalog was discarded with a revocation and a longer retention |
 | [left-out-setting-lost-after-two-recoveries](left-out-setting-lost-after-two-recoveries.md) | After two recoveries, a left-out catalog was discarded with a setting that only it had |
 | [librdkafka-could-not-parse-a-fetch](librdkafka-could-not-parse-a-fetch.md) | In an outage librdkafka could not parse the answer to a fetch |
+| [light-writer-stopped-a-busy-table](light-writer-stopped-a-busy-table.md) | On slow disks, a light writer stopped a busy table |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [long-lists-ended-a-node](long-lists-ended-a-node.md) | Thirty HTTP requests with long lists ended a node |
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
@@ -294,6 +300,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [plain-producer-stalled-beside-a-dead-shard](plain-producer-stalled-beside-a-dead-shard.md) | One record for a shard without a majority held up all of a plain producer's answers |
+| [port-probe-met-itself](port-probe-met-itself.md) | A free port was "in use" by its own probe |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
@@ -393,6 +400,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [start-by-age-drifted](start-by-age-drifted.md) | A start by age drifted while it waited out an outage |
 | [start-by-time-after-a-leap](start-by-time-after-a-leap.md) | A start by time passed over a change just after all clocks had leapt |
 | [start-by-time-was-not-closed](start-by-time-was-not-closed.md) | The cursor of a start by time or age skipped later changes |
+| [starved-node-opens-readers-slowly](starved-node-opens-readers-slowly.md) | A starved node with thousands of idle readers opens more slowly (open) |
 | [static-member-fenced-by-its-old-self](static-member-fenced-by-its-old-self.md) | A static Kafka member was fenced by its own dead process |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
 | [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
@@ -439,6 +447,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [way-back-told-nobody](way-back-told-nobody.md) | After the way back for a whole cluster, a Kafka group went on unaware |
 | [way-back-under-old-ids](way-back-under-old-ids.md) | Going back gave a table of 0.4.0 another table's changes |
 | [wide-feed-filled-the-heap](wide-feed-filled-the-heap.md) | Showing a wide feed ended a small node |
+| [wide-feeds-consumer-stalled-all](wide-feeds-consumer-stalled-all.md) | One Kafka consumer of a wide feed stalled all tables |
 | [wide-flood-ends-small-heaps](wide-flood-ends-small-heaps.md) | A flood into 400,000 partitions ended nodes with small heaps |
 | [wide-group-never-shown](wide-group-never-shown.md) | A group that was behind on the widest feed could not be shown, sought or dropped |
 | [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
