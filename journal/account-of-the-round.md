@@ -99,7 +99,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | suspects/15 | fixed | [lost-table-trimmed-unasked](bugs/lost-table-trimmed-unasked.md) |
 | suspects/16 | fixed | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) |
 | suspects/17, suspects/18 | fixed | [failed-kafka-write-landed-late](bugs/failed-kafka-write-landed-late.md). A batch that is saved in part is listed. |
-| suspects/20 | not reached | Listed |
+| suspects/20 | fixed | [light-writer-stopped-a-busy-table](bugs/light-writer-stopped-a-busy-table.md) |
 | upgrade/01 | fixed | [stored-fields-under-an-old-version](bugs/stored-fields-under-an-old-version.md), for folders that this release has written |
 | upgrade/02 | fixed | [kafka-group-expired-at-a-lag-of-zero](bugs/kafka-group-expired-at-a-lag-of-zero.md) |
 | upgrade/03, upgrade/06, upgrade/08 | fixed | [alarms-judged-by-other-rules](bugs/alarms-judged-by-other-rules.md) |
@@ -107,7 +107,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | upgrade/05 | fixed | [refusal-passed-for-silence](bugs/refusal-passed-for-silence.md) |
 | upgrade/07 | fixed | [offsets-again-after-going-back](bugs/offsets-again-after-going-back.md) |
 | upgrade/09 | not reached | [lookalikes](lookalikes.md) says what a fix would take. Listed. |
-| 050/clients/06, 050/clients/07 | not reached | Listed, with the case `flood-evicts-another-table` |
+| 050/clients/06, 050/clients/07 | in part | `StreamsTest`; [earliest-was-silent-about-size](bugs/earliest-was-silent-about-size.md). Sought groups are not told, which is listed. |
 
 ## Seeds of 0.6.0
 
@@ -150,7 +150,8 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | JN44 | fixed | [given-start-lost-in-a-failover](bugs/given-start-lost-in-a-failover.md) |
 | JN54 | in part | [lag-behind-many-moves](bugs/lag-behind-many-moves.md). Nothing records a fix of the decoding. |
 | JN57, JN58 | not reached | Their symptoms are listed. |
-| JN3, JN6, JN7, JN8, JN12, JN13, JN18, JN19, JN20, JN21, JN22, JN23, JN24, JN25, JN29, JN30, JN32, JN36, JN39, JN40, JN41, JN42, JN45, JN46, JN47, JN48, JN49, JN50, JN51, JN52, JN53, JN55, JN56, JN59, JN60, JN61, JN62, JN63, JN64, JN65, JN66, JN67, JN68, JN69, JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Nothing |
+| JN6, JN7, JN13, JN18, JN19, JN22 | open | Listed, each with an expected failure |
+| JN3, JN8, JN12, JN20, JN21, JN23, JN24, JN25, JN29, JN30, JN32, JN36, JN39, JN40, JN41, JN42, JN45, JN46, JN47, JN48, JN49, JN50, JN51, JN52, JN53, JN55, JN56, JN59, JN60, JN61, JN62, JN63, JN64, JN65, JN66, JN67, JN68, JN69, JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Nothing |
 
 ## What the manual admitted
 
@@ -188,7 +189,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | Which | State | Backed by |
 | --- | --- | --- |
 | EA1 | open | It stays while its cause does: [unnamed-rollbacks](unnamed-rollbacks.md). |
-| EA2 | in part | [commit-beyond-the-end-stood](bugs/commit-beyond-the-end-stood.md) made `KafkaStartsTest` strict. The other tests still pin their limits. |
+| EA2 | in part | [commit-beyond-the-end-stood](bugs/commit-beyond-the-end-stood.md) made `KafkaStartsTest` strict. The other limits now have expected failures. |
 | EA7 | not reached | `StopCheck` has become looser: [changed-tests](changed-tests.md). |
 | EA9 | fixed | [lean-credit-had-no-sum](bugs/lean-credit-had-no-sum.md) |
 | EA10 | fixed | [burst-of-groups-passed-the-room](bugs/burst-of-groups-passed-the-room.md) |

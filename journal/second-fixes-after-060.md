@@ -13,3 +13,40 @@ It began at 989302c5. [The account](account-of-the-round.md) gives each listed b
 
 The medians of CPU time differ by 2%, which is within 0.6.0's own range. The first session's runs were on a noisy host (10 to 373 s of waiting), and show nothing:
 ff4a6057 had 38, 60 and 254 ms with 6.8, 7.8 and 7.1 cores, and 989302c5 had 238, 54 and 37 ms with 8.9, 7.4 and 6.6.
+A few fixes came after 69b07b00, among them one of the write gate's deadlines. They were not timed.
+
+## Testers
+
+| Tester | Finds | Outcome |
+| --- | --- | --- |
+| The core, with 12 recorded runs of about 530,000 writes | 7 | Fixed. Two were regressions of the first session: a hang-up that ended a node, and a start by age that skipped. |
+| Clients and connectors | 7 | Fixed. |
+| The operator's tools | 5 | Fixed. One was a silent loss. |
+| The fixes of Kafka and rights | 4 | Three fixed. The refused honest commit stays. |
+| The fixes of the core | 2 | Fixed. |
+| The fixes of producers and connectors | 3 | Two fixed. For the third, the second fix of kafka/06 is undone. |
+
+The recorded runs ran on 989302c5, and three more on a3283f11 or just before. Their flags of latency were put down to load without a control, and 92 flags around recoveries were only sampled.
+
+## Regressions and costs that stay
+
+- If a Kafka consumer's node dies together with a shard's replicas, its honest commit is refused until the shard is back. That is the price of never storing one beyond the end.
+- Every forced recovery stops groups, and one of the catalog suspends tokens, even if nothing was lost.
+- Beside a silent node, asking around adds 0.4 to 1.1 s after a pause, a cut or a restart.
+- The new Debezium copy needs a new snapshot, and stops after any restore.
+
+## Fixes that are left to try
+
+- A Kafka group's member after an unnamed rollback: end memberships at a cold start. A newer folder in a restore: stop and ask. An announcement: let the operator name the shards. See the end of [changed-tests](changed-tests.md).
+- A partly saved idempotent batch that lands late; JN22; kafka/06; DC2; DC22; upgrade/09; groups that are sought to `earliest` under a size limit.
+- One budget for the heap (CD7), CD2 and CD8. Polling on full disks, and the README's other hangs.
+- Not reached, and not in the README: JN3, JN8 and DC4, JN21, DC22, DC28's null `sequence`, DC32, and the rest of JN1.
+
+## Not tested
+
+- No tester tried the last fixes: of the testers' own finds, `trimmedBySize`, the wide feed's consumer, the half-closed read, the light writer, and the intake that missed its round.
+- Many scripts passed three times only on a build of their own fix, and those of core/01, 02 and 04 and upgrade/03, 06 and 08 once or twice.
+- Seed 51007056, CD24, CD25 and the slow opening of readers on a starved node are not traced. The audit did not run before this was written.
+- Leads: `Coordinators` or `Editor` may miss an entry after a called-off handover, as the intake did. A paused only voter may commit before it asks around. An announcement may spare a shard with two rolled-back disks.
+  Shards are still moved to a node that has stopped for consent.
+- aiokafka, franz-go and a recent kafka-go could not be installed.

@@ -51,8 +51,9 @@ final class HalfCloseTest extends FrontendFixture {
                 curl.connect("GET " + changes + "?format=lines&until_now=true HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
             socket.setReceiveBufferSize(PART_BYTES);
             socket.shutdownOutput();
-            for (byte[] part; (part = socket.getInputStream().readNBytes(PART_BYTES)).length > 0; ) {
-                answer.writeBytes(part);
+            for (int before = -1; answer.size() > before; ) {
+                before = answer.size();
+                answer.writeBytes(socket.getInputStream().readNBytes(PART_BYTES));
                 Thread.sleep(10); // It reads more slowly than the node sends.
             }
         }
