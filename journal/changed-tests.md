@@ -341,6 +341,8 @@ A model that wrote none of these changes read every hunk that removes a line of 
 | `NativeSecurityTest`, `KafkaSecurityTest` | As strict, for the new rule on groups. A revoked client's close may repeat the refusal. |
 | `LimitsTest`, `EventSourceTest`, `StalledReadersTest` | As strict. The limit is asked at a path that it still covers, on a new connection, and after the node has seen the hang-ups. |
 | `ProxyTest` | As strict. The Python program now retries, and its next line must be the next change. |
+| The simulation's `Reading` and `Loss` | **Looser, narrowly.** A read until now needs no error if it ends where its stream has no lost shard, and began before any recovery of those was answered. Until then their nodes could return. |
+| `EpochsTest`, `KafkaLimitsTest` | As strict. Four pinned limits are now expected failures. |
 | `stored-formats.txt` | A class's name. No field has changed. |
 | Seventeen scripts of known issues | Deleted for ordinary tests or other expected failures. Many successors are simulated, which is narrower. They were not compared one by one. |
 

@@ -21,3 +21,4 @@ It can say too much: a reader of several streams is judged by all of the feed in
 **Cost.** One more question to each shard for a start at `earliest` after any trim, and a field in a group's record.
 
 **Test.** `UnevenTrimsTest.onlyReadersOfWhatAFloodHasPushedOutAreTold`. It uses the new methods, so it was not run without the fix.
+In the case, `tail` told of it 3 times of 3, and was silent in the control.

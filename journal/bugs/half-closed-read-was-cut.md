@@ -9,3 +9,4 @@
 **Fix.** `ResumingEpoll` registers such a socket anew, on every port. Delete it once Netty is mended.
 
 **Test.** `HalfCloseTest.aLongAnswerIsWholeThoughItFillsTheSocketAgainAndAgain`, which failed before.
+The script passed 3 of 3, and its control.

@@ -12,3 +12,4 @@ A profile showed the rest: a shard counted the ends of all its streams in one ta
 **Cost.** A node begins about 1,000 searches a second in a feed of 1,000 tables, and such a feed's high watermarks can be seconds old. The read is no faster.
 
 **Test.** `WideFeedTest.theOffsetsOfAFeedOfManyTablesAreFoundInManyTurns`: the most allocated in a millisecond fell from 90 MB to 3 MB. No test pins the pacing of the ends.
+The script passed 2 of 2, with no election and waits of 0.3 s. Under the profiler there were still 5 elections, and a wait of 0.4 s. The control was not run.
