@@ -65,6 +65,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [copy-of-unlogged-table-stayed-stale](copy-of-unlogged-table-stayed-stale.md) | The Debezium copy of an unlogged table stayed at its snapshot |
 | [copy-resumed-ahead-of-its-file](copy-resumed-ahead-of-its-file.md) | The Debezium copy skipped records after a power cut |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
+| [copy-was-healthy-for-a-moment](copy-was-healthy-for-a-moment.md) | Status called an unnamed restore healthy for a moment |
 | [copy-without-rows-passed-a-migration](copy-without-rows-passed-a-migration.md) | A Debezium copy without rows took a table whose migration it had passed over |
 | [copy-wrong-for-five-more-sources](copy-wrong-for-five-more-sources.md) | The Debezium copy ran on with wrong rows in five more cases |
 | [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |

@@ -199,6 +199,16 @@ public final class Shard implements StateMachine {
         return held;
     }
 
+    /** Returns whether a new leader has found that it starts from copies, and has yet to apply the entry that says so. */
+    boolean isAboutToBeHeld() {
+        return id() != Catalog.SHARD
+                && replica.unapplied().stream()
+                        .map(Entry::termStart)
+                        .anyMatch(start -> start != null
+                                && start.restored()
+                                && !context.catalog().hasRecorded(id(), start.id()));
+    }
+
     /** Commits an entry as {@link #close} does, also while the shard is held. */
     public CompletableFuture<Long> closeForRecord() {
         return proposer.wantEntry(Stamps.NONE);

@@ -173,7 +173,10 @@ public final class Shards {
 
     /** Returns the shards that are {@linkplain Shard#isHeld held} here. */
     public List<Integer> held() {
-        return byId.values().stream().filter(Shard::isHeld).map(Shard::id).toList();
+        return byId.values().stream()
+                .filter(shard -> shard.isHeld() || shard.isAboutToBeHeld())
+                .map(Shard::id)
+                .toList();
     }
 
     public void observe(Observer observer) {

@@ -243,7 +243,7 @@ final class KafkaSecurityTest extends SecuredFixture {
                     .isInstanceOf(SaslAuthenticationException.class)
                     .hasMessageContaining("revoked");
         } catch (KafkaException again) {
-            // The refusal of a second connection can come during the close.
+            // The client's close can meet the refusal again.
             assertThat(again)
                     .hasMessageContaining("Failed to close")
                     .hasCauseInstanceOf(SaslAuthenticationException.class);

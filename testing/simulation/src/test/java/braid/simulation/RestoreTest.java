@@ -199,6 +199,21 @@ final class RestoreTest extends Story {
     }
 
     @Test
+    void statusCallsNoCopyAvailableWhileItsLeaderSavesItsFirstEntry() {
+        start(1, 2, 20, 1);
+        List<SimDisk.Image> backup = backUp();
+        node(0).host.disk().setSyncTime(Duration.ofMillis(200));
+        copyInUnnamed(backup);
+
+        for (long end = world.nowMicros() + 6_000_000; world.nowMicros() < end; world.runFor(5_000)) {
+            assertThat(world.await(cluster.operator.admin().status()).available())
+                    .isFalse();
+        }
+
+        assertHeldAndRelease();
+    }
+
+    @Test
     void aRestoreWithoutOneNodesCopyGoesOnAfterAForcedRecovery() {
         start(3, 2, 20, 1);
         put(10);
