@@ -52,9 +52,18 @@ The recorded runs ran on 989302c5, and three more on a3283f11 or just before. Th
 - aiokafka, franz-go and a recent kafka-go could not be installed.
 - Why the Kafka client's close began to repeat a revocation's refusal in `KafkaSecurityTest`, twice in a row, is not traced. The test now allows that.
 
+## CI and fuzzing
+
+**One failure of CI is not traced.** On fb0213f9, beside two other runs, `MirrorMakerTest.intoBraidItCopiesATopicThatHasKeysInSeveralPartitions` did not get its 2,000 records.
+The mirror's task was polling its source, so it was not blocked in a send. That may be a loss or a stalled fetch. The test now prints its count and the mirror's log.
+The other failures were scripts of fixed bugs, tests that fixes had outdated, [a port's probe](bugs/port-probe-met-itself.md), [status](bugs/copy-was-healthy-for-a-moment.md), and twice the
+[slow opening of readers](bugs/starved-node-opens-readers-slowly.md). `FencesTest` failed on 2fee3218 only, probably for the unbounded wait that a3283f11 ended.
+
+An hour of fuzzing with fresh seeds, plain and secured, ran on a commit from the middle of the session. No node ended, and none counted an internal error.
+
 ## Fresh seeds
 
-Thousands were run in turn, each on the newest code, from 63000000. Of the first 17,000, six failed.
+20,000 ran from 63000000, each thousand on the newest code of its moment. Eight failed.
 
 | Seed | Commit | Outcome |
 | --- | --- | --- |
@@ -64,5 +73,7 @@ Thousands were run in turn, each on the newest code, from 63000000. Of the first
 | 63009163 | 7b8ceb59 | [Fixed](bugs/intake-missed-its-own-round.md). |
 | 63010531 | 700e309b | [The checker](bugs/checker-wanted-an-error-before-the-recovery.md), which is now narrowly looser. |
 | 63016965 | 07d80830 | Open, and not traced: a change has two times after clock steps and an unnamed rollback. Perhaps the rollback lost a shift, as in DC20. |
+| 63017846 | b83705fe | A stream stood still. [Fixed](bugs/pause-closed-a-link-in-use.md). |
+| 63018485 | b83705fe | The simulated producer chose among no nodes while all were down. Mended. |
 
 A run from 62000000 on 989302c5 was stopped after more than 4,700. Only 62004728 had failed, with the message of 51002233.

@@ -296,6 +296,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [page-hid-a-streams-error](page-hid-a-streams-error.md) | An HTTP worker's pages hid one stream's final error |
 | [pages-wait-in-an-outage-after-resizes](pages-wait-in-an-outage-after-resizes.md) | In an outage, an HTTP worker's full pages wait if its backlog spans resizes |
 | [past-restore-tied-kafka-reads-to-all-shards](past-restore-tied-kafka-reads-to-all-shards.md) | After any past restore, one dead shard stopped Kafka reads of healthy partitions |
+| [pause-closed-a-link-in-use](pause-closed-a-link-in-use.md) | After a pause of over 20 s, a stream could stand still for good |
 | [pause-dropped-writes-without-acks](pause-dropped-writes-without-acks.md) | A node that stood still for 2 s dropped what producers with acks=0 had sent meanwhile |
 | [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |

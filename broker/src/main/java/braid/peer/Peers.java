@@ -38,6 +38,11 @@ public final class Peers {
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final List<IntConsumer> lostListeners = new ArrayList<>();
 
+    /** Disuse is counted in sweeps, since nobody can use a link while the process is paused. */
+    private long sweptAt = Long.MIN_VALUE;
+
+    private long sweptBeforeLastAt = Long.MIN_VALUE;
+
     private static final class Peer {
         @Nullable
         Link link;
@@ -197,7 +202,9 @@ public final class Peers {
     }
 
     private void closeUnused() {
-        long usedSince = loop.nowMicros() - UNUSED_MICROS;
+        long usedSince = sweptBeforeLastAt;
+        sweptBeforeLastAt = sweptAt;
+        sweptAt = loop.nowMicros();
         for (int node : List.copyOf(peers.keySet())) {
             Peer peer = requireNonNull(peers.get(node));
             Link link = peer.link;

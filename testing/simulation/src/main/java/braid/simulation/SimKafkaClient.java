@@ -98,8 +98,9 @@ final class SimKafkaClient {
 
     /** Returns any node but those that have lately failed to answer in time, while there is another. */
     String anyNode() {
+        boolean areAllDown = cluster.nodes.stream().noneMatch(node -> node.host.isUp());
         List<String> all = cluster.nodes.stream()
-                .filter(node -> !avoidsDeadNodes || node.host.isUp())
+                .filter(node -> !avoidsDeadNodes || areAllDown || node.host.isUp())
                 .map(node -> SimNode.kafkaAddressOf(node.id()))
                 .toList();
         List<String> hopeful =

@@ -380,6 +380,11 @@ class MirrorMakerTest extends Peers {
                 consumer.poll(Duration.ofMillis(100)).forEach(records::add);
                 return isAllUp() && records.size() >= atLeast;
             });
+        } catch (AssertionError failure) {
+            for (Program program : running) {
+                System.err.println(program.output());
+            }
+            throw new AssertionError("Only " + records.size() + " records came", failure);
         }
         return records.stream()
                 .sorted(Comparator.comparingInt(ConsumerRecord::partition))
