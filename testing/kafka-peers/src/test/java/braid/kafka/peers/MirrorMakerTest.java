@@ -108,12 +108,13 @@ class MirrorMakerTest extends Peers {
                 var unused = producer.send(new ProducerRecord<>("orders", i % 4, "k" + i % 7, "v" + i));
             }
         }
+        List<String> source = read(kafka, "orders", 2000);
         startMirror(kafka, "kafka->braid");
         awaitTopic(kafkaServers(), "kafka.orders");
 
         assertThat(read(kafkaServers(), "kafka.orders", 2000))
                 .map(line -> line.replaceAll("braid\\.[^\\]]*", ""))
-                .isEqualTo(read(kafka, "orders", 2000));
+                .isEqualTo(source);
     }
 
     @ParameterizedTest
@@ -303,9 +304,12 @@ class MirrorMakerTest extends Peers {
         assertThat(mirror.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
     }
 
+    /** A Kafka broker that is still making a partition can refuse a first batch, take the second, and then never the first. */
     private static KafkaProducer<String, String> producerOf(String servers) {
         return new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", servers), new StringSerializer(), new StringSerializer());
+                Map.<String, Object>of("bootstrap.servers", servers, "max.in.flight.requests.per.connection", 1),
+                new StringSerializer(),
+                new StringSerializer());
     }
 
     /** It saves its progress as it stops. */
