@@ -5,7 +5,6 @@ import braid.history.History;
 import braid.history.Outline;
 import braid.host.Loop;
 import braid.link.Futures;
-import braid.retention.Retention;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.Comparator;
@@ -19,7 +18,8 @@ import java.util.function.Predicate;
  * replicas still have it. The reading itself reports any damage for {@link Repair}.
  *
  * <p>Each round reads one part, unless every shard is resting after a pass. It reads more of any shard whose pass would
- * otherwise outlast half the life of a file, whether time or size limits that life.
+ * otherwise outlast half the life of a file, whether time or size limits that life. It does so however busy the disk is,
+ * one read at a time.
  */
 final class Scrub {
     private static final long FIRST_PASS_MICROS = 30_000_000;
@@ -30,9 +30,6 @@ final class Scrub {
     private static final int TIMES_THE_GROWTH = 3;
 
     private static final int PARTS_IN_A_HURRY = 16;
-
-    /** For how much of a round it may hurry, so that a node which is short of CPU or disk keeps most for its clients. */
-    private static final long HURRY_MICROS = Retention.ROUND_MICROS / 5;
 
     /** One shard's way from its oldest file to its newest. */
     private static final class Pass {
@@ -110,8 +107,8 @@ final class Scrub {
                 .filter(eligible.and(this::isHeld))
                 .min(Comparator.comparingLong(pass -> pass.dueMicros))
                 .orElse(null);
-        reading = next != null && loop.nowMicros() - roundMicros < HURRY_MICROS;
-        if (next != null && reading) {
+        reading = next != null;
+        if (next != null) {
             step(next);
         }
     }

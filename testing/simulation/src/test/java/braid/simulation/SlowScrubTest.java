@@ -19,9 +19,9 @@ final class SlowScrubTest extends Story {
         assertThat(secondsUntilARepair(false)).isLessThan(DUE_SECONDS);
     }
 
-    @ExpectedToFail
+    @Test
     void onADiskThatIsBusyForHalfOfEachSecond() throws IOException {
-        assertThat(secondsUntilARepair(true)).as(ExpectedToFail.SYMPTOM).isLessThan(DUE_SECONDS);
+        assertThat(secondsUntilARepair(true)).isLessThan(DUE_SECONDS);
     }
 
     private int secondsUntilARepair(boolean isBusy) throws IOException {
