@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.raft.Raft;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
@@ -31,6 +32,7 @@ final class NewsCheck {
     private final CatalogDiscovery greeter;
     private final Founders founders;
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
+    private long roundBeganMicros;
 
     NewsCheck(
             NodeContext context, Replicas replicas, CatalogCopy catalog, CatalogDiscovery greeter, Founders founders) {
@@ -43,7 +45,10 @@ final class NewsCheck {
 
     void start() {
         replicas.askAroundBy(() -> {
-            if (round.isDone()) {
+            // A round that a pause has interrupted may have heard only what was true before it.
+            long now = context.loop().nowMicros();
+            if (round.isDone() || now - roundBeganMicros > Raft.LONG_SILENCE_MICROS) {
+                roundBeganMicros = now;
                 round = askAllBut(new HashSet<>());
             }
             return round;

@@ -70,6 +70,23 @@ class SlowSurvivorTest {
     }
 
     @Test
+    void norDoesAnOnlyVoterThatWasPaused() {
+        found(3);
+        cluster.kill(1, 2);
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.runFor(3_000);
+        cluster.host(0).pause();
+        cluster.start(2);
+        recover();
+
+        slowDown(2);
+        cluster.host(0).resume();
+
+        assertThat(writeThrough(0)).isSubsetOf(cluster.readAll("orders"));
+    }
+
+    @Test
     void norDoNodesThatWereCutFromEachOtherToo() {
         found(3);
         List.of("db0", "db1").forEach(cluster.world.network()::isolate);

@@ -164,8 +164,7 @@ public final class Replicas {
         if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
         }
-        askAroundIfPaused();
-        if (askedSincePause.isDone()) {
+        if (hasAskedSincePause()) {
             contacts.get(fromNode).receive(raftMessages);
             wake();
         }
@@ -459,7 +458,12 @@ public final class Replicas {
         return Math.max(windows, checkpoints);
     }
 
-    /** Replicas that were paused together still have their leader, which would commit at once. */
+    /** Replicas that were paused together still have their leader, and an only voter needs nobody. Either would commit at once. */
+    private boolean hasAskedSincePause() {
+        askAroundIfPaused();
+        return askedSincePause.isDone();
+    }
+
     private void askAroundIfPaused() {
         long now = loop.nowMicros();
         if (now - Raft.LONG_SILENCE_MICROS > awakeAtMicros && !all.isEmpty()) {
@@ -495,7 +499,9 @@ public final class Replicas {
     /** Messages go first, so that followers save an entry while its leader does. */
     private void flush() {
         flushDue = false;
-        all.forEach(HostedReplica::flushLog);
+        if (hasAskedSincePause()) {
+            all.forEach(HostedReplica::flushLog);
+        }
         contacts.flush(isDiskFull());
         commits.flush();
         applier.applyAll(all);
