@@ -212,7 +212,7 @@ final class GroupRegister {
     /** Commits what a draft has become by tidying, if the node and the shard have room. */
     private CompletableFuture<Long> save(@Nullable GroupRecord draft, @Nullable GroupRecord tidied, Limit limit) {
         if (Objects.equals(tidied, stored())) {
-            return shard.update(List.of());
+            return confirm();
         }
         Bytes value = tidied == null ? null : Records.encode(GroupRecord.class, tidied);
         Weight before = GroupRoom.weightOf(register == null ? null : register.value());
@@ -235,7 +235,7 @@ final class GroupRegister {
             Runnable release = room.reserve(before, after);
             saved = shard.update(puts, limit).whenComplete((stamp, error) -> release.run());
         } else {
-            saved = shard.update(List.of()).thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
+            saved = confirm().thenCompose(stillLeading -> CompletableFuture.failedFuture(full));
         }
         return saved.exceptionallyCompose(error -> {
             if (!gainsStreams
@@ -262,6 +262,17 @@ final class GroupRegister {
                                     tidied.feed().name(),
                                     Futures.cause(error).getMessage()));
             return CompletableFuture.failedFuture(noRoomForStreams);
+        });
+    }
+
+    /** After a handover that was called off, the last coordinator's write can be committed though this one has begun. */
+    private CompletableFuture<Long> confirm() {
+        return shard.update(List.of()).thenApply(stamp -> {
+            Register present = shard.registers().get(key);
+            if ((present == null ? Put.ABSENT : present.stamp()) != revision()) {
+                throw new BraidException(ErrorCode.CONFLICT, "Register " + key + " has changed.");
+            }
+            return stamp;
         });
     }
 

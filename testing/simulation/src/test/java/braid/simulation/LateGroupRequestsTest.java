@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.shard.Registers.Put;
+import braid.group.GroupRouter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -150,6 +152,34 @@ final class LateGroupRequestsTest extends Story {
 
         repeatAll(Advance.class);
         assertThat(lag()).isEqualTo(CHANGES);
+    }
+
+    /** The rewind is in the leader's log, and is committed only after the commit has reached the group's next coordinator. */
+    @Test
+    void aRewindThatOutlastsACalledOffHandoverDoesNotUndoACommit() {
+        make();
+        int id = GroupRouter.shardOf(GROUP, 3);
+        SimNode leader = leaderOf(id);
+        int successor = followerOf(id).id();
+        var shard = SimCluster.shardOn(leader, id);
+        var rewound = shard.registers().get("group/" + GROUP);
+        List<Cursor> end = end();
+        world.await(groups.commit(GROUP, "changes", end));
+        Request<?> commit = all(Advance.class).get(all(Advance.class).size() - 1);
+        pass(1);
+
+        cluster.nodes.forEach(node -> node.host.disk().setStalled(true));
+        leader.node().shards().replicas().transferLeadership(id, successor);
+        var rewind = shard.update(List.of(new Put(rewound.key(), Put.ANY, rewound.value())));
+        world.runUntil(() -> rewind.isCompletedExceptionally() && shard.replica().isLeader());
+        var acknowledged = cluster.operator.call(commit).handle((answer, refusal) -> refusal == null);
+        world.runFor(20_000);
+        cluster.nodes.forEach(node -> node.host.disk().setStalled(false));
+        if (!world.await(acknowledged)) {
+            world.await(groups.commit(GROUP, "changes", end));
+        }
+
+        assertThat(lag()).isZero();
     }
 
     @Test
