@@ -47,7 +47,7 @@ final class TrimProposer {
     /** The same for a trim on full disks, which cannot wait for one whose notes have no room. */
     private CompletableFuture<?> notingInHaste = CompletableFuture.completedFuture(null);
 
-    /** The trim that has been proposed and is not applied yet, or 0. */
+    /** The last trim that has been proposed and is not applied yet, or 0. */
     private long trimmingThrough;
 
     /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
@@ -200,10 +200,11 @@ final class TrimProposer {
                     if (!inForce || !pendingTrims.contains(pending)) {
                         return;
                     }
-                    if (trimmingThrough == 0
+                    // To wait for the last trim would keep all later ones a round behind.
+                    if (through > trimmingThrough
                             && through > shard.logs().history().latest().trimmedThrough()) {
                         trimmingThrough = through;
-                        submit(shard, new Command.Trim(through, new Lapse(pending.lapsed)), () -> trimmingThrough = 0);
+                        submit(shard, new Command.Trim(through, new Lapse(pending.lapsed)), () -> trimmingThrough = trimmingThrough == through ? 0 : trimmingThrough);
                     }
                     if (pendingThrough > 0) {
                         announce(shard, new TrimPending(shard.id(), pendingThrough));
