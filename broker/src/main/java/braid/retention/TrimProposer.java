@@ -204,7 +204,10 @@ final class TrimProposer {
                     if (through > trimmingThrough
                             && through > shard.logs().history().latest().trimmedThrough()) {
                         trimmingThrough = through;
-                        submit(shard, new Command.Trim(through, new Lapse(pending.lapsed)), () -> trimmingThrough = trimmingThrough == through ? 0 : trimmingThrough);
+                        submit(
+                                shard,
+                                new Command.Trim(through, new Lapse(pending.lapsed)),
+                                () -> trimmingThrough = trimmingThrough == through ? 0 : trimmingThrough);
                     }
                     if (pendingThrough > 0) {
                         announce(shard, new TrimPending(shard.id(), pendingThrough));

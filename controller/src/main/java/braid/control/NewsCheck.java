@@ -1,11 +1,11 @@
 package braid.control;
 
-import braid.raft.Raft;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.peer.NodeContext;
+import braid.raft.Raft;
 import braid.replication.Replicas;
 import java.util.HashSet;
 import java.util.List;

@@ -54,6 +54,25 @@ class TwoLostDisksTest {
         cluster.awaitStatus(ClusterStatus::healthy);
     }
 
+    /** What a power cut keeps of unsynced writes is random, so the cuts come at several moments. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1_000, 3_000, 9_000})
+    void soDoesOneThatIsDamagedAfterAPowerCut(int quietMillis) throws IOException {
+        String last = "Jx4%pL8&";
+        start(0, 1, 2);
+        cluster.kill(2);
+        cluster.write("orders", last, 1);
+        cluster.kill(0);
+        cluster.runFor(quietMillis);
+        cluster.host(1).crash();
+        damage(1, last);
+        cluster.wipe(0);
+
+        start(0, 1, 2);
+
+        assertThat(cluster.status().available()).isFalse();
+    }
+
     @Test
     void oneDamagedJournalNeedsNoOperator() throws IOException {
         damage(1);
@@ -87,9 +106,13 @@ class TwoLostDisksTest {
     }
 
     private void damage(int node) throws IOException {
+        damage(node, LOST);
+    }
+
+    private void damage(int node, String key) throws IOException {
         cluster.host(node).restart();
         String journal = new String(cluster.readFile(node, "journal-0").copy(), ISO_8859_1);
-        cluster.host(node).disk().flipBit("journal-0", journal.indexOf(LOST));
+        cluster.host(node).disk().flipBit("journal-0", journal.indexOf(key));
     }
 
     private void start(int... nodes) {

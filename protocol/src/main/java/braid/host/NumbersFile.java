@@ -59,6 +59,19 @@ public record NumbersFile(String name, int count) {
         }
     }
 
+    /** Makes durable what {@link #overwrite} has written, if the file can be opened. */
+    public void sync(Disk disk) throws IOException {
+        Disk.File file;
+        try {
+            file = disk.open(name);
+        } catch (IOException missing) {
+            return;
+        }
+        try (file) {
+            file.sync();
+        }
+    }
+
     public void delete(Disk disk) throws IOException {
         disk.delete(name);
         disk.syncFolder();

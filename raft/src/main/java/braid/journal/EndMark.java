@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param length where the last record ends in that segment
  * @param onlyCopy whether the journal had what no other disk has. Each commit then syncs the mark. Otherwise a power cut may
- *     take it back, as far as where that had ceased.
+ *     take it back by a moment.
  */
 record EndMark(long segment, long length, boolean onlyCopy) {
     /** Holds the file's place until the first commit. */
@@ -46,6 +46,10 @@ record EndMark(long segment, long length, boolean onlyCopy) {
         } catch (IOException failure) {
             // An earlier mark is true too.
         }
+    }
+
+    static void syncNotes(Disk disk) throws IOException {
+        FILE.sync(disk);
     }
 
     boolean isReachedBy(List<StoredSegment> live) {

@@ -32,6 +32,9 @@ public final class Journal {
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long RETRY_MICROS = 100_000;
 
+    /** After a power cut, damage to records that are younger than this may pass for a torn write. */
+    private static final long MARK_SYNC_MICROS = 250_000;
+
     /** What one trip to the worker saves: one write, or more if it spans segments. */
     private record Commit(List<SegmentWrite> writes, List<CompletableFuture<Void>> waiters) {
         Commit() {
@@ -42,6 +45,7 @@ public final class Journal {
     private final Loop loop;
     private final Disk disk;
     private final Worker worker;
+    private final Worker markWorker;
     private final Spares spares;
     private final KeptSegments kept;
     private final int segmentBytes;
@@ -66,6 +70,8 @@ public final class Journal {
     private boolean markDue;
 
     private boolean markSaved;
+    private boolean markSyncDue;
+    private boolean markSyncing;
     private boolean cutBeforeMark;
 
     private Journal(Host host, int segmentBytes, KeptSegments kept, SegmentHeader header, long length, long floor) {
@@ -73,6 +79,7 @@ public final class Journal {
         this.loop = host.loop();
         this.disk = host.disk();
         this.worker = host.worker("journal");
+        this.markWorker = host.worker("journal-mark");
         this.spares = new Spares(host, segmentBytes, FEWEST_LEFT_SEGMENTS);
         this.segmentBytes = segmentBytes;
         this.header = header;
@@ -367,12 +374,38 @@ public final class Journal {
             if (mark != null) {
                 markSaved = true;
                 markDue = mark.onlyCopy();
+            } else if (reached != null) {
+                markSyncDue = true;
+                syncMarkSoon();
             }
             finish(commit);
         } else {
             kept.onNoRoom();
             loop.schedule(RETRY_MICROS, () -> save(commit, reached, mark));
         }
+    }
+
+    /** Has a worker of its own, so that no commit waits for it. */
+    private void syncMarkSoon() {
+        if (markSyncing || !markSyncDue) {
+            return;
+        }
+        markSyncing = true;
+        loop.schedule(MARK_SYNC_MICROS, () -> {
+            markSyncDue = false;
+            CompletableFuture<Boolean> synced = markWorker.submit(() -> {
+                EndMark.syncNotes(disk);
+                return true;
+            });
+            Futures.whenDone(
+                    loop,
+                    synced,
+                    done -> {
+                        markSyncing = false;
+                        syncMarkSoon();
+                    },
+                    loop::fail);
+        });
     }
 
     private void finish(Commit commit) {

@@ -24,11 +24,14 @@ class CostTest {
         long messages = cluster.wires.messages;
         long raftMessages = cluster.wires.raftMessages;
         long syncs = syncs(cluster);
-        cluster.run(10_000);
+        cluster.run(1_000);
+        long ofTheMark = syncsOfTheMark(cluster, A);
+        cluster.run(9_000);
 
         assertThat(cluster.wires.raftMessages).isEqualTo(raftMessages);
         assertThat(cluster.wires.messages - messages).isEqualTo(6 * 5 * 10);
         assertThat(syncs(cluster)).isEqualTo(syncs);
+        assertThat(syncsOfTheMark(cluster, A)).isEqualTo(ofTheMark);
     }
 
     @Test
@@ -36,6 +39,7 @@ class CostTest {
         Cluster cluster = withShards(6);
         long messages = cluster.wires.messages;
         long syncs = syncs(cluster);
+        long ofTheMark = syncsOfTheMark(cluster, A);
         int ticks = 200;
         for (int tick = 0; tick < ticks; tick++) {
             for (int node : NODES) {
@@ -48,21 +52,22 @@ class CostTest {
         }
 
         assertThat(syncs(cluster) - syncs).isBetween(3L * ticks, 3L * ticks + 10);
+        assertThat(syncsOfTheMark(cluster, A) - ofTheMark).isBetween(7L, 8L);
         assertThat(cluster.wires.messages - messages).isBetween(12L * ticks, 12L * ticks + 20);
     }
 
     @Test
     void aBusyLeadersSpareFollowerSyncsTenTicksAtOnceAndMissesNothing() {
         Cluster cluster = withShards(1);
-        long prompt = cluster.host(B).disk().syncs();
-        long spare = cluster.host(C).disk().syncs();
+        long prompt = syncs(cluster, B);
+        long spare = syncs(cluster, C);
         for (int tick = 0; tick < 200; tick++) {
             cluster.ledger(A).propose(Bytes.utf8("order " + tick));
             cluster.run(10);
         }
 
-        assertThat(cluster.host(B).disk().syncs() - prompt).isBetween(200L, 210L);
-        assertThat(cluster.host(C).disk().syncs() - spare).isBetween(20L, 30L);
+        assertThat(syncs(cluster, B) - prompt).isBetween(200L, 210L);
+        assertThat(syncs(cluster, C) - spare).isBetween(20L, 30L);
         assertThat(cluster.millisUntil(() -> cluster.ledger(C).applied == cluster.ledger(A).applied))
                 .isLessThan(300);
     }
@@ -83,11 +88,11 @@ class CostTest {
     void aLoneWriteIsSyncedAtOnce() {
         Cluster cluster = withShards(6);
         cluster.host(A).disk().setSyncTime(Duration.ofNanos(100_000));
-        long syncs = cluster.host(A).disk().syncs();
+        long syncs = syncs(cluster, A);
         cluster.ledger(A).propose(Bytes.utf8("order"));
         cluster.world.runFor(500);
 
-        assertThat(cluster.host(A).disk().syncs()).isEqualTo(syncs + 1);
+        assertThat(syncs(cluster, A)).isEqualTo(syncs + 1);
     }
 
     @Test
@@ -187,8 +192,15 @@ class CostTest {
     }
 
     private static long syncs(Cluster cluster) {
-        return NODES.stream()
-                .mapToLong(node -> cluster.host(node).disk().syncs())
-                .sum();
+        return NODES.stream().mapToLong(node -> syncs(cluster, node)).sum();
+    }
+
+    /** Counts those that a commit waits for. */
+    private static long syncs(Cluster cluster, int node) {
+        return cluster.host(node).disk().syncs() - syncsOfTheMark(cluster, node);
+    }
+
+    private static long syncsOfTheMark(Cluster cluster, int node) {
+        return cluster.host(node).disk().syncsOf("journal.end");
     }
 }

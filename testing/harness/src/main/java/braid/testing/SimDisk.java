@@ -234,6 +234,11 @@ public final class SimDisk implements Disk {
         return syncs;
     }
 
+    public long syncsOf(String name) {
+        SimFile file = files.get(name);
+        return file == null ? 0 : file.syncs;
+    }
+
     public int openFiles() {
         return openFiles;
     }
@@ -374,6 +379,7 @@ public final class SimDisk implements Disk {
                 throw failure;
             }
             file().sync();
+            file().syncs++;
         }
 
         @Override

@@ -1,13 +1,12 @@
 package braid.simulation;
 
-import braid.shard.Registers.Put;
-import braid.group.GroupRouter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.Groups;
 import braid.client.Start;
+import braid.group.GroupRouter;
 import braid.link.Request;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -18,6 +17,7 @@ import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.shard.Registers.Put;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +171,8 @@ final class LateGroupRequestsTest extends Story {
         cluster.nodes.forEach(node -> node.host.disk().setStalled(true));
         leader.node().shards().replicas().transferLeadership(id, successor);
         var rewind = shard.update(List.of(new Put(rewound.key(), Put.ANY, rewound.value())));
-        world.runUntil(() -> rewind.isCompletedExceptionally() && shard.replica().isLeader());
+        world.runUntil(
+                () -> rewind.isCompletedExceptionally() && shard.replica().isLeader());
         var acknowledged = cluster.operator.call(commit).handle((answer, refusal) -> refusal == null);
         world.runFor(20_000);
         cluster.nodes.forEach(node -> node.host.disk().setStalled(false));
