@@ -15,10 +15,14 @@
 
 **Fix.** Once the start is fixed, each shard is asked for that change. Its time reaches `trimmedBySize()`, the header `Braid-Trimmed-By-Size` and `tail`'s error output.
 
-**What stays.** The changes are still removed, as the limit asks, and a program that does not look learns nothing. Of a group, only the worker or HTTP request that makes it is told, and a seek is not.
+**What stays.** The changes are still removed, as the limit asks, and a program that does not look learns nothing.
 It can say too much: a reader of several streams is judged by all of the feed in their shards, and a prefix feed by its partitions. The removed change may by now be past retention. Once the limit is lifted, the clock must call the trim young.
 
 **Cost.** One more question to each shard for a start at `earliest` after any trim, and a field in a group's record.
 
 **Test.** `UnevenTrimsTest.onlyReadersOfWhatAFloodHasPushedOutAreTold`. It uses the new methods, so it was not run without the fix.
 In the case, `tail` told of it 3 times of 3, and was silent in the control.
+
+**Groups.** At first only the worker or request that made a group was told, since the notice came from its own search for the start. A seek, and all later workers, heard nothing.
+The coordinator now gives it from the group's record, with a seek, a join and each HTTP read, for as long as a stream's checkpoint is still reading from the earliest. Telling for ever would alarm each restart.
+That adds a field to four messages. `UnevenTrimsTest.soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp` fails when `GroupRecord.trimmedBySizeMillis` gives 0.

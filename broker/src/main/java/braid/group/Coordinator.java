@@ -359,7 +359,8 @@ final class Coordinator {
                 sessions.mayInherit(group, member),
                 committed,
                 Losses.logEndOf(shard),
-                recoveries());
+                recoveries(),
+                context.catalog().dates());
     }
 
     /** A worker can see a resize before this node's copy of the catalog does. */

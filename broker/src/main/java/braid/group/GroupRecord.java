@@ -1,6 +1,7 @@
 package braid.group;
 
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Position;
@@ -167,6 +168,24 @@ record GroupRecord(
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
         return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor);
+    }
+
+    /** Returns {@link Located#trimmedBySize} of the group's start, for as long as any stream is reading from the earliest. */
+    long trimmedBySize() {
+        return start.trimmedBySize() != Stamps.NONE
+                        && (seats.isEmpty() || seats.stream().anyMatch(seat -> seat.earliestAt != Stamps.NONE))
+                ? start.trimmedBySize()
+                : Stamps.NONE;
+    }
+
+    long trimmedBySizeMillis(Dates dates) {
+        long stamp = trimmedBySize();
+        return stamp == Stamps.NONE ? 0 : dates.millisOf(stamp);
+    }
+
+    GroupRecord withTrimmedBySize(long stamp) {
+        Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
+        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor);
     }
 
     @Nullable

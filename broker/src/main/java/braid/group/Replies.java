@@ -4,6 +4,7 @@ import static braid.group.GroupRecord.NOBODY;
 
 import braid.group.GroupRecord.Seat;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.HandOff;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.LogEnd;
@@ -28,7 +29,8 @@ final class Replies {
             boolean mayInherit,
             boolean committed,
             LogEnd logEnd,
-            int recoveries) {
+            int recoveries,
+            Dates dates) {
         List<Grant> grants = new ArrayList<>();
         boolean moreToCome = mayInherit;
         for (int stream = 0; stream < stored.seats().size(); stream++) {
@@ -49,7 +51,8 @@ final class Replies {
                 logEnd,
                 recoveries,
                 joined == null ? 0 : joined.sessionMillis(),
-                List.of());
+                List.of(),
+                stored.trimmedBySizeMillis(dates));
     }
 
     /** Returns whether a reply would tell a worker something that its request shows it does not know. */

@@ -172,7 +172,7 @@ final class Requests {
                         : catalog.refresh().thenCompose(fresh -> catalog.requireFeed(advance.feed())));
     }
 
-    private static CompletableFuture<Checkpoints> advance(
+    private CompletableFuture<Checkpoints> advance(
             Coordinator coordinator, Advance advance, Feed feed, GroupAuthorizer permit) {
         return coordinator
                 .edit(permit, group -> {
@@ -186,9 +186,11 @@ final class Requests {
                 .thenApply(written -> {
                     GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
                     coordinator.stops.requireNotStopped(group);
-                    return new Checkpoints(IntStream.range(0, group.seats().size())
-                            .mapToObj(group::checkpoint)
-                            .toList());
+                    return new Checkpoints(
+                            IntStream.range(0, group.seats().size())
+                                    .mapToObj(group::checkpoint)
+                                    .toList(),
+                            group.trimmedBySizeMillis(context.catalog().dates()));
                 });
     }
 

@@ -57,7 +57,8 @@ final class Seek {
             requireKeysInOrder(
                     seats, seek.cursors().stream().map(Cursor::stream).toList(), feed, catalog.dates());
         }
-        return moved.withSeats(seats);
+        return moved.withTrimmedBySize(Math.max(moved.trimmedBySize(), seek.trimmedBySize()))
+                .withSeats(seats);
     }
 
     /** Returns whether a seek has left every stream where it was. */

@@ -72,7 +72,9 @@ final class Statuses {
                             : new Wait(handOff.stamp(), givers, catalog.dates().millisOf(handOff.stamp())),
                     lag));
         }
-        return new GroupStatus(group.summary(name).withStopped(stopped), streams);
+        return new GroupStatus(
+                group.summary(name).withStopped(stopped).withTrimmedBySize(group.trimmedBySizeMillis(catalog.dates())),
+                streams);
     }
 
     /**

@@ -189,12 +189,12 @@ public final class GroupWorker implements Source {
                     }
                 })
                 .thenApply(joined -> {
-                    trimmedBySize = opener.trimmedBySize(described);
+                    trimmedBySize = joined.trimmedBySize();
                     return this;
                 });
     }
 
-    /** If this worker has made its group, returns what {@link Reader#trimmedBySize} would for the group's start. */
+    /** Returns what {@link Reader#trimmedBySize} would for the group, if that was reading from the earliest when this worker joined. */
     public Optional<Instant> trimmedBySize() {
         return trimmedBySize;
     }

@@ -25,10 +25,12 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Message;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,25 +42,36 @@ public final class Groups {
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean forWorkers;
+    private final Consumer<Instant> onTrimmedBySize;
 
     Groups(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null), false);
+        this(client, () -> CompletableFuture.completedFuture(null), false, through -> {});
     }
 
-    private Groups(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean forWorkers) {
+    private Groups(
+            BraidClient client,
+            Supplier<CompletableFuture<Void>> stillWanted,
+            boolean forWorkers,
+            Consumer<Instant> onTrimmedBySize) {
         this.client = client;
         this.stillWanted = stillWanted;
         this.forWorkers = forWorkers;
+        this.onTrimmedBySize = onTrimmedBySize;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Groups onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Groups(client, check, forWorkers);
+        return new Groups(client, check, forWorkers, onTrimmedBySize);
     }
 
     /** For a frontend that asks for checkpoints on behalf of workers. Otherwise the group takes it for a reader whose crash it would not see. */
     public Groups forWorkers() {
-        return new Groups(client, stillWanted, true);
+        return new Groups(client, stillWanted, true, onTrimmedBySize);
+    }
+
+    /** Tells a listener of {@link GroupSummary#trimmedBySize} before it gives checkpoints that lack such changes. */
+    public Groups onTrimmedBySize(Consumer<Instant> listener) {
+        return new Groups(client, stillWanted, forWorkers, listener);
     }
 
     /** Sends a request that changes a group, so that no late copy of it can undo a later change. */
@@ -249,7 +262,10 @@ public final class Groups {
                                     : change(group, advance);
                         },
                         origin == null ? null : () -> locate(group, origin, described)))
-                .thenApply(Checkpoints::cursors);
+                .thenApply(saved -> {
+                    saved.trimmedBySize().ifPresent(onTrimmedBySize);
+                    return saved.cursors();
+                });
     }
 
     /** Fixing a start may ask every shard, so that is done only if the group turns out to be new. */

@@ -85,7 +85,7 @@ final class Membership {
         return batch.page().lineage().recoveries() <= recoveries;
     }
 
-    CompletableFuture<Void> join(@Nullable Located start) {
+    CompletableFuture<Synced> join(@Nullable Located start) {
         Kind kind = options.store == null ? Kind.CHECKPOINTS : Kind.OWN_CURSORS;
         long minEpoch = Math.max(options.minEpoch, Math.min(highestEpoch + 1, GroupProtocol.HIGHEST_MIN_EPOCH));
         TicketedRequest<Synced> join = new TicketedRequest<>(
@@ -94,10 +94,11 @@ final class Membership {
                         new Join(options.group, intake.scan.feed().id(), kind, member, start, ticket, minEpoch),
                         options.reading.via));
         long sentAt = loop.nowMicros();
-        return join.send().thenAccept(synced -> {
+        return join.send().thenApply(synced -> {
             joined = true;
             onSynced(synced, sentAt);
             syncSoon();
+            return synced;
         });
     }
 

@@ -153,7 +153,7 @@ final class ReaderOpener {
     }
 
     /** Tells that of the start which was located last. See {@link Reader#trimmedBySize}. */
-    Optional<Instant> trimmedBySize(Described described) {
+    private Optional<Instant> trimmedBySize(Described described) {
         return trimmedBySize == Stamps.NONE
                 ? Optional.empty()
                 : Optional.of(described.dates().timeOf(trimmedBySize));

@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -85,7 +86,7 @@ final class SeekPlanner {
             if (group.kind() == Kind.WHOLE_FEED) {
                 require(stream == null, "Group '%s' reads the whole feed, so name no stream.", group.name());
                 if (!cursors.isEmpty()) {
-                    return completedFuture(request(feed, null, cursors));
+                    return completedFuture(request(feed, null, cursors, Stamps.NONE));
                 }
             }
             List<Integer> all = streamsAmong(feed, feed.homes().size());
@@ -94,17 +95,26 @@ final class SeekPlanner {
                 Cursor first = cursors.get(0);
                 boolean everyStream = stream == null && first.stream() < 0;
                 Located origin = new Located(first.position().completeStamp(), first.recoveries());
-                return completedFuture(request(feed, everyStream ? origin : null, moved));
+                return completedFuture(request(feed, everyStream ? origin : null, moved, Stamps.NONE));
             }
             return to.locate(described, List.of(), false, client.loop(), client::call)
                     .thenApply(at -> stream == null
-                            ? request(feed, at, List.of())
-                            : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0))));
+                            ? request(feed, at, List.of(), Stamps.NONE)
+                            : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0)), at.trimmedBySize()));
         });
     }
 
-    private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved) {
-        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), cursors, preview, GroupTicket.NONE);
+    private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved, long trimmedBySize) {
+        return new SeekGroup(
+                group.name(),
+                feed.identity(),
+                all,
+                moved,
+                List.of(),
+                cursors,
+                preview,
+                GroupTicket.NONE,
+                trimmedBySize);
     }
 
     /** A seek of all streams includes the topics that the group was given and has not committed in, if they still exist. */

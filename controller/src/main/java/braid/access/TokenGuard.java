@@ -265,7 +265,8 @@ final class TokenGuard implements Access {
                 group.workers(),
                 group.owner(),
                 group.countsAsLost(),
-                group.stopped());
+                group.stopped(),
+                group.trimmedBySizeMillis());
     }
 
     private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {

@@ -4,6 +4,7 @@ import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
 import braid.model.HandOff;
+import braid.model.Stamps;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -11,6 +12,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,6 +217,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *     takes a batch that was read after a later one.
      * @param sessionMillis for so long after the request, no stream is taken from the worker for its silence
      * @param silent for a read, the worker's streams that need a shard which does not answer
+     * @param trimmedBySizeMillis see {@link GroupSummary#trimmedBySize}
      */
     @Tag(182)
     public record Synced(
@@ -226,11 +229,25 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             LogEnd logEnd,
             int recoveries,
             int sessionMillis,
-            List<Integer> silent)
+            List<Integer> silent,
+            long trimmedBySizeMillis)
             implements Message {
         public Synced withSilent(List<Integer> others) {
             return new Synced(
-                    revision, grants, streams, moreToCome, committed, logEnd, recoveries, sessionMillis, others);
+                    revision,
+                    grants,
+                    streams,
+                    moreToCome,
+                    committed,
+                    logEnd,
+                    recoveries,
+                    sessionMillis,
+                    others,
+                    trimmedBySizeMillis);
+        }
+
+        public Optional<Instant> trimmedBySize() {
+            return timeOf(trimmedBySizeMillis);
         }
     }
 
@@ -268,14 +285,27 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<String> workers,
             String owner,
             boolean countsAsLost,
-            boolean stopped) {
+            boolean stopped,
+            long trimmedBySizeMillis) {
         public GroupSummary(
                 String name, Kind kind, List<String> feeds, List<String> workers, String owner, boolean countsAsLost) {
-            this(name, kind, feeds, workers, owner, countsAsLost, false);
+            this(name, kind, feeds, workers, owner, countsAsLost, false, 0);
         }
 
         public GroupSummary withStopped(boolean value) {
-            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, value);
+            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, value, trimmedBySizeMillis);
+        }
+
+        public GroupSummary withTrimmedBySize(long millis) {
+            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, stopped, millis);
+        }
+
+        /**
+         * For a group that is reading from the earliest, returns the time up to which it lacks changes that the size limit took. It is empty
+         * in a list, and once all streams have come to the moment when the group began there.
+         */
+        public Optional<Instant> trimmedBySize() {
+            return timeOf(trimmedBySizeMillis);
         }
     }
 
@@ -288,6 +318,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param all if not null, where every stream goes that has no cursor here
      * @param offsets for a Kafka group, which takes nothing else
      * @param given the cursors from which the others were worked out. None may be of a lost history.
+     * @param trimmedBySize as in {@link Located}, for a cursor at the earliest
      */
     @Tag(186)
     public record SeekGroup(
@@ -298,10 +329,23 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> offsets,
             List<Cursor> given,
             boolean preview,
-            GroupTicket ticket)
+            GroupTicket ticket,
+            long trimmedBySize)
             implements Request<GroupStatus>, ToGroup {
+        public SeekGroup(
+                String group,
+                long feedIdentity,
+                @Nullable Located all,
+                List<Cursor> cursors,
+                List<KafkaOffset> offsets,
+                List<Cursor> given,
+                boolean preview,
+                GroupTicket ticket) {
+            this(group, feedIdentity, all, cursors, offsets, given, preview, ticket, Stamps.NONE);
+        }
+
         public SeekGroup with(GroupTicket other) {
-            return new SeekGroup(group, feedIdentity, all, cursors, offsets, given, preview, other);
+            return new SeekGroup(group, feedIdentity, all, cursors, offsets, given, preview, other, trimmedBySize);
         }
     }
 
@@ -385,7 +429,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */
     @Tag(193)
-    public record Checkpoints(List<Cursor> cursors) implements Message {}
+    public record Checkpoints(List<Cursor> cursors, long trimmedBySizeMillis) implements Message {
+        public Optional<Instant> trimmedBySize() {
+            return timeOf(trimmedBySizeMillis);
+        }
+    }
+
+    private static Optional<Instant> timeOf(long millis) {
+        return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
+    }
 
     @Tag(189)
     public record ReadKafkaGroup(String group) implements Request<KafkaGroup>, ToGroup {}

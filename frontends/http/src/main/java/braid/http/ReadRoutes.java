@@ -26,10 +26,12 @@ import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
 import braid.server.Values;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +84,11 @@ final class ReadRoutes {
     }
 
     private static void tellOfTrim(Exchange exchange, Reader reader) {
-        reader.trimmedBySize()
-                .ifPresent(through -> exchange.headers().set("Braid-Trimmed-By-Size", ChangeWriter.time(through)));
+        reader.trimmedBySize().ifPresent(trimHeaderOf(exchange));
+    }
+
+    static Consumer<Instant> trimHeaderOf(Exchange exchange) {
+        return through -> exchange.headers().set("Braid-Trimmed-By-Size", ChangeWriter.time(through));
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -102,7 +107,7 @@ final class ReadRoutes {
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
-                start -> groups.checkpoint(group, query.feed(), stream, start);
+                start -> groups.onTrimmedBySize(trimHeaderOf(exchange)).checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
                 .exceptionallyCompose(failure -> {

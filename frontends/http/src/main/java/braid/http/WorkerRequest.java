@@ -111,7 +111,10 @@ final class WorkerRequest {
                         group,
                         ticket -> new Join(
                                 group, described.feed().id(), Kind.CHECKPOINTS, member, null, ticket, minEpoch))
-                .thenApply(joined -> new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd()))
+                .thenApply(joined -> {
+                    joined.trimmedBySize().ifPresent(ReadRoutes.trimHeaderOf(exchange));
+                    return new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd());
+                })
                 .thenApply(joined -> Map.of("worker", new WorkerId(number, joined).toString()));
     }
 
@@ -142,6 +145,7 @@ final class WorkerRequest {
 
     private void read(Query query, List<Report> released) {
         exchange.when(sync(Purpose.READ, released), synced -> {
+            synced.trimmedBySize().ifPresent(ReadRoutes.trimHeaderOf(exchange));
             List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
             if (exchange.hasEnded()) {
                 return; // The client may be at work on the answer to a later request.

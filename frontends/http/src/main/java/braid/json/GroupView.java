@@ -1,10 +1,13 @@
 package braid.json;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
 import braid.model.Cursor;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,8 @@ public record GroupView(
         List<String> workers,
         @Nullable Long lagChanges,
         @Nullable Long lagMs,
-        List<Stream> streams) {
+        List<Stream> streams,
+        @JsonInclude(NON_NULL) @Nullable String trimmedBySize) {
 
     /** A group in a list. */
     public record Summary(String name, String kind, List<String> feeds, List<String> workers) {
@@ -78,6 +82,7 @@ public record GroupView(
                 group.workers,
                 known ? changes : null,
                 known ? millis : null,
-                streams.stream().map(Stream::of).toList());
+                streams.stream().map(Stream::of).toList(),
+                status.group().trimmedBySize().map(ChangeWriter::time).orElse(null));
     }
 }

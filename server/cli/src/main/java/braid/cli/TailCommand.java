@@ -148,11 +148,12 @@ final class TailCommand extends ClientCommand {
     }
 
     private void tellOfTrim(Instant through) {
-        terminal()
-                .err()
-                .println(
-                        "retention.size has removed changes of '%s' before their retention was over. None after %s is missing."
-                                .formatted(feed, ChangeWriter.time(through)));
+        terminal().err().println(trimNotice(feed, ChangeWriter.time(through)));
+    }
+
+    static String trimNotice(String feed, String through) {
+        return "retention.size has removed changes of '%s' before their retention was over. None after %s is missing."
+                .formatted(feed, through);
     }
 
     private Start asOfNow(Start start) {

@@ -160,6 +160,42 @@ class UnevenTrimsTest extends Story {
         assertThat(trimmedBySize(ReadOptions.feed("billing"))).contains(saved);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", \"stream\": 1"})
+    void soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp(String stream) {
+        start(
+                new Plan(3, 2, new Policy(Policy.DEFAULT.retention(), 40_000, Policy.DEFAULT.replaceAfter()), SMALL),
+                20,
+                1);
+        world.await(cluster.operator.admin().createTable("billing", 20, "", 2));
+        Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), "young"))
+                .stamp());
+        world.await(cluster.operator.groups().checkpoints("team", "billing", Start.latest()));
+        while (trimmedThroughIn(1) == 0) {
+            flood();
+        }
+        String read = "GET /v1/tables/billing/changes?until_now=true&stream=1&group=team";
+        assertThat(ask(read, "")).contains("200 OK").doesNotContain("Trimmed");
+
+        assertThat(ask("POST /v1/groups/team/seek", "{\"to\": \"earliest\"" + stream + "}"))
+                .contains("\"trimmed_by_size\":\"" + ChangeWriter.time(saved));
+
+        String header = "Braid-Trimmed-By-Size: " + ChangeWriter.time(saved);
+        assertThat(ask(read, "")).contains(header);
+        assertThat(ask("POST /v1/groups/team/workers", "{\"feed\":\"billing\", \"session\":\"2s\"}"))
+                .contains(header);
+        var second = world.await(cluster.operator.joinAsync(GroupOptions.of("team", "billing")));
+        assertThat(second.trimmedBySize()).contains(saved);
+        world.await(second.leave());
+        pass(5);
+
+        var ends = world.await(cluster.operator.openReader(
+                ReadOptions.feed("billing").streams(0, 1).from(Start.latest())));
+        world.await(cluster.operator.groups().commit("team", "billing", ends.start()));
+        ends.close();
+        assertThat(ask(read, "")).contains("200 OK").doesNotContain("Trimmed");
+    }
+
     @Test
     void aKafkaConsumerThatCannotGetThoseChangesIsRefused() {
         floodOneShard();
