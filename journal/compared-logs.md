@@ -18,6 +18,6 @@ In eight simulated runs a newer folder joined: named as a backup, before an anno
 | Compare a latecomer with the restore's record | There is none before an announcement. |
 | Put the id in every append | It costs the hot path, and cannot see behind the follower's checkpoint. |
 
-**Cost.** Up to two more round trips before a returning replica gets entries. Terms of 0.3.0 have no ids, and a trim forgets all but the last 256, so there only terms, indexes and stamps are compared.
+**Cost.** Up to two more round trips before a returning replica gets entries. Terms of 0.3.0 have no ids, and a trim forgets all but the last 4,096, so there only terms, indexes and stamps are compared.
 
 **Tests.** `OtherHistoryTest`: the three that follow `andThatOfANodeWhichRanOnAnotherAtTheAnnouncement`. No test removes one of the three rules alone. What is left is in [lookalikes](lookalikes.md).

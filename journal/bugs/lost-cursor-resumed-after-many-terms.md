@@ -12,6 +12,12 @@ recoveries had been skipped already, because the cursor had an epoch.
 
 **Cost.** Such an old cursor is refused if it is past a recovery's safe point, even if it read only what was kept.
 
-**What is left.** A restore is in that list only after `cluster recover --restored`.
+**The second fix (JN18).** A rollback that nobody names is in no list, so such a cursor still resumed. Now a cursor, or a writer's point, whose epoch its shard has forgotten is refused: it cannot be checked.
+To make that rare, a shard keeps 4,096 epochs. Two other ways were weighed, and not built. Keeping only the epochs next to a cold start is no proof, since with clocks set back any later term can close the lost stamp.
+Keeping all lets a flapping shard grow each of its checkpoints for good.
 
-**Test.** `ForgottenEpochTest`.
+**Its cost.** Up to about 60 KB in a checkpoint. A sound cursor gets `CURSOR_UNSAFE` after 4,096 terms and a trim, or if 0.6.0 had forgotten its epoch already.
+
+**Left, read and not run.** A stream's cursor whose layout was dropped is still judged by the list alone.
+
+**Test.** `ForgottenEpochTest`. The needless error is its expected failure.

@@ -12,6 +12,11 @@ public final class LogMarks {
     /** The epoch of all entries before the first that names one. */
     private static final Step FIRST_EPOCH = new Step(Stamps.NONE - 1, 1);
 
+    /** So many are kept however old, for readers of idle partitions. A cursor from before them cannot be checked. */
+    private static final int EPOCHS_KEPT = 4_096;
+
+    private static final int STARTS_KEPT = 256;
+
     /** The state in a checkpoint. */
     record Saved(
             List<Step> epochs,
@@ -104,8 +109,8 @@ public final class LogMarks {
     }
 
     void onTrimmed(Command.Trim trim) {
-        epochs.forgetThrough(trim.throughStamp());
-        starts.forgetThrough(trim.throughStamp());
+        epochs.forgetThrough(trim.throughStamp(), EPOCHS_KEPT);
+        starts.forgetThrough(trim.throughStamp(), STARTS_KEPT);
         if (lapse == null || (trim.lapse() != null && trim.lapse().through > lapse.through)) {
             lapse = trim.lapse();
         }

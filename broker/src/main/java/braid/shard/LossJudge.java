@@ -215,9 +215,11 @@ public final class LossJudge {
                         if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
                             throw unsafe(stamp, catalog);
                         }
-                        if (sum == Lineage.UNKNOWN_EPOCH) { // A shard has forgotten it, so the cursor's vouches for
-                            // nothing.
+                        if (sum == Lineage.UNKNOWN_EPOCH) {
                             requireOutsideRecoveries(feed, view, position, lineage.withEpoch(sum));
+                            if (lineage.hasEpoch()) {
+                                throw tooOld(stamp);
+                            }
                         }
                     });
         });
@@ -268,9 +270,9 @@ public final class LossJudge {
         return recovery.stamp() < feed.horizonOf(view.stream());
     }
 
-    /** A log forgets the epochs of old terms once they are trimmed. Without one, a point is safe only below every recovery. */
+    /** A point without an epoch is safe only below every recovery. One whose epoch the log has forgotten may have been rolled back. */
     private static boolean matches(int shard, LogPoint point, int epochInLog, Catalog catalog) {
-        if (point.epoch() != Lineage.UNKNOWN_EPOCH && epochInLog != Lineage.UNKNOWN_EPOCH) {
+        if (point.epoch() != Lineage.UNKNOWN_EPOCH) {
             return point.epoch() == epochInLog;
         }
         return catalog.recoveries().stream().allMatch(recovery -> point.stamp() <= recovery.keptIn(shard));
@@ -280,6 +282,13 @@ public final class LossJudge {
         return verdict.exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
                 ? completedFuture(false)
                 : CompletableFuture.failedFuture(failure));
+    }
+
+    private BraidException tooOld(long stamp) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Cannot read on from %s: a shard has had too many leaders since to rule out that its disks were rolled back. If they never were, read from that time."
+                        .formatted(catalog.dates().timeOf(stamp)));
     }
 
     /** Returns the refusal for a cursor whose history is not the shards'. */

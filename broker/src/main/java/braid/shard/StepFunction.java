@@ -5,9 +5,6 @@ import java.util.List;
 
 /** A number that changes at some of a log's stamps, and is 0 before the first. */
 public final class StepFunction {
-    /** So many steps are kept however old, for readers of idle partitions, whose cursors never expire. */
-    private static final int STEPS_ALWAYS_KEPT = 256;
-
     /** The value for the stamps above {@code after}, up to and including the next step's. */
     public record Step(long after, long value) {}
 
@@ -51,9 +48,9 @@ public final class StepFunction {
         }
     }
 
-    /** Forgets old steps that end at or below a stamp. */
-    void forgetThrough(long stamp) {
-        steps.subList(0, Math.max(0, Math.min(indexAt(stamp), steps.size() - STEPS_ALWAYS_KEPT)))
+    /** Forgets old steps that end at or below a stamp, but keeps the last so many. */
+    void forgetThrough(long stamp, int kept) {
+        steps.subList(0, Math.max(0, Math.min(indexAt(stamp), steps.size() - kept)))
                 .clear();
     }
 

@@ -1,7 +1,9 @@
 package braid.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -16,8 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** A shard keeps only so many epochs below its last trim, and the cursor of a quiet table may be older. */
 class ForgottenEpochTest extends Story {
-    @Test
-    void aCursorThatSawLostChangesIsRefusedAfterHundredsOfTermsAndATrim() {
+    @ParameterizedTest
+    @ValueSource(ints = {270, 4_200})
+    void aCursorThatSawLostChangesIsRefusedAfterHundredsOfTermsAndATrim(int terms) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
         world.await(cluster.operator.admin().createTable("prices", 1));
         SimNode survivor = followerOf(0);
@@ -35,13 +38,14 @@ class ForgottenEpochTest extends Story {
         others.forEach(SimNode::restart);
         awaitHealth();
 
-        forgetTheEpoch();
+        passTermsAndATrim(terms);
 
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(prices().from(Start.after(cursor))));
     }
 
-    @ExpectedToFail
-    void soIsOneWhoseChangesWereLostInARollbackThatNobodyNames() {
+    @ParameterizedTest
+    @ValueSource(ints = {270, 4_200})
+    void soIsOneWhoseChangesWereLostInARollbackThatNobodyNames(int terms) {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
         world.await(cluster.operator.admin().createTable("prices", 1));
         var snapshot = backUp();
@@ -53,15 +57,34 @@ class ForgottenEpochTest extends Story {
         awaitHealth();
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(resumed));
 
-        forgetTheEpoch();
+        passTermsAndATrim(terms);
 
-        assertThat(catchThrowable(() -> read(resumed)))
-                .as(ExpectedToFail.SYMPTOM)
-                .isNotNull();
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(resumed));
     }
 
-    private void forgetTheEpoch() {
-        for (int terms = 0; terms < 270; terms++) {
+    @Test
+    void aSoundCursorResumesAfterThousands() {
+        assertThat(read(soundCursorBefore(4_000))).hasSize(1);
+    }
+
+    @ExpectedToFail
+    void andAfterMoreThanAShardKeeps() {
+        ReadOptions resumed = soundCursorBefore(4_200);
+
+        assertThat(catchThrowable(() -> read(resumed))).as(ExpectedToFail.SYMPTOM).isNull();
+    }
+
+    private ReadOptions soundCursorBefore(int terms) {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
+        world.await(cluster.operator.admin().createTable("prices", 1));
+        put("prices", 1);
+        Cursor cursor = read(prices()).get(0).cursor();
+        passTermsAndATrim(terms);
+        return prices().from(Start.after(cursor));
+    }
+
+    private void passTermsAndATrim(int terms) {
+        for (int passed = 0; passed < terms; passed++) {
             SimNode leader = leaderOf(0);
             SimNode next = followerOf(0);
             await(() -> {
