@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import java.util.Comparator;
+import braid.model.Dates;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
@@ -48,6 +50,7 @@ final class Disaster {
         }
         Loss loss = cluster.history.expectRestore();
         Runnable forgetLayouts = cluster.markLayouts();
+        int shiftsKept = shifts().size();
         List<SimDisk.Image> copies =
                 cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         cluster.nodes.forEach(SimNode::startIfDown);
@@ -64,6 +67,7 @@ final class Disaster {
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
         forgetLayouts.run();
+        cluster.times.onShiftsLost(shifts().stream().skip(shiftsKept).toList());
         for (SimNode node : cluster.nodes) {
             if (blocks) {
                 node.host.disk().restore(folders.get(node.id()));
@@ -72,6 +76,13 @@ final class Disaster {
             }
             world.schedule(random.nextLong(300_000), node::startIfDown);
         }
+    }
+
+    private List<Dates.Shift> shifts() {
+        return cluster.datings().stream()
+                .map(Dates::shifts)
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
     }
 
     /** Loses so much that only an operator can revive some shards. */

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import braid.model.Stamps;
+import braid.model.Dates;
 import static braid.model.Invariants.check;
 
 import braid.simulation.check.Write;
@@ -13,8 +15,8 @@ import java.util.stream.LongStream;
 
 /** Checks the times that clients are shown: each change has one, and a start by time passes over none that is due. */
 final class Times {
-    /** After a loss, a write may be saved again. */
-    private record Saving(Write write, long stamp) {}
+    /** After a loss, a write may be saved again. That can be at the same stamp, since stamps only count while the clocks are behind. */
+    private record Saving(Write write, long stamp, boolean underALostShift) {}
 
     private record Start(long millis, long afterStamp, long lowestClockMillis) {}
 
@@ -27,6 +29,7 @@ final class Times {
     private final List<Start> starts = new ArrayList<>();
     private final List<Long> lowestClockAfterSteps = new ArrayList<>();
 
+    private List<Dates.Shift> lostShifts = List.of();
     private long calmAtMicros;
 
     Times(List<SimNode> nodes) {
@@ -34,8 +37,16 @@ final class Times {
     }
 
     void onShown(Write write, long stamp, long millis) {
-        long first = shown.computeIfAbsent(new Saving(write, stamp), unseen -> millis);
+        long first = shown.computeIfAbsent(savingOf(write, stamp, millis), unseen -> millis);
         check(first == millis, "A change has two times", write, first, millis);
+    }
+
+    /** A restore has given up these shifts, oldest first, and with them every change that they dated. */
+    void onShiftsLost(List<Dates.Shift> shifts) {
+        lostShifts = shifts;
+        Map<Saving, Long> before = new LinkedHashMap<>(shown);
+        shown.clear();
+        before.forEach((saving, millis) -> shown.put(savingOf(saving.write, saving.stamp, millis), millis));
     }
 
     /** Is for the library's writes, which have no timestamp of a producer. */
@@ -88,6 +99,11 @@ final class Times {
                     start,
                     saving));
         }
+    }
+
+    private Saving savingOf(Write write, long stamp, long millis) {
+        long lostLead = Dates.leadAt(lostShifts, stamp);
+        return new Saving(write, stamp, lostLead != 0 && millis == Stamps.toMillis(stamp) - lostLead);
     }
 
     private long lowestClockMillis() {
