@@ -19,7 +19,6 @@ A and B then have just the disks of a run without that write, in which they must
 
 - A newer folder that is named and started with the backups wins, and brings back what the restore gave up. No later write is lost. The fixer took that for inevitable, since in a backup one replica may lag and another disk be old.
   The second reader showed a way: nodes could stop and ask if one folder has a cold start that both others lack. That was not built. The test is in `LookalikesTest`.
-- An announcement voids the offsets of shards that have only had a power cut. Only the operator could say which shards are meant, and the command has no such option. The test is there too.
 - In a cluster of over 12 nodes, given-up nodes may reach a node that knows of the recovery, and [ask](asking-around.md) only others.
 - A majority that was cut off together and kept its leaders goes on until its first message from the survivor.
 - A salvage after a recovery of 0.3.0 repeats kept changes (upgrade/09). Those terms have no ids. The recorded safe point is no stand-in: 0.3.0 took the end of the survivor's log, committed or not, so using it could hide

@@ -8,6 +8,7 @@
 
 **Test.** `AnnouncementTest`.
 
-**Left.** Shards with an earlier cold start still count, since they [may have been rolled back](../lookalikes.md). Comparing stamps would be a guess by clocks.
+**Shards with an earlier cold start** [may have been rolled back](../lookalikes.md), and comparing stamps would be a guess by clocks. Only the operator knows, and now says it with `--shards`. Held shards always count, and one that was
+forgotten can be announced later. Without the option the command means all shards: to spare those that are not held would hide a restore of files on some nodes and of blocks on the rest. The test is `AnnouncedShardsTest`.
 
 The script passed three times, and its control once.

@@ -219,12 +219,22 @@ public final class Admin {
 
     /** Says where the history of {@link #recordRestore} would end. */
     public CompletableFuture<Restored> previewRestore() {
-        return client.call(new RecordRestore(0, true));
+        return previewRestore(List.of());
+    }
+
+    /** Does the same for some shards, or with none for all. */
+    public CompletableFuture<Restored> previewRestore(List<Integer> shards) {
+        return client.call(new RecordRestore(0, true, shards));
     }
 
     /** Tells Kafka clients that the cluster last started from older copies of its disks. Cursors show that by themselves. */
     public CompletableFuture<Restored> recordRestore() {
-        return once(ticket -> new RecordRestore(ticket, false));
+        return recordRestore(List.of());
+    }
+
+    /** Does the same for some shards and for any that are held, or with none for all. */
+    public CompletableFuture<Restored> recordRestore(List<Integer> shards) {
+        return once(ticket -> new RecordRestore(ticket, false, shards));
     }
 
     /** Returns the shards in which a group that is not known may be one that a restore or a recovery has lost. */

@@ -132,13 +132,16 @@ public final class Restores {
         }
         if (recording == null || recording.isDone()) {
             recording = askAll().thenCompose(starts -> marks.collect(0)
-                    .thenCompose(running -> editor.edit(draft -> record(draft, starts, running, false, 0))));
+                    .thenCompose(running -> editor.edit(draft -> record(draft, starts, running, null))));
         }
         return recording.copy();
     }
 
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
+        for (int shard : request.shards()) {
+            require(shard >= 0 && shard < catalog.shards(), "There is no shard %d.", shard);
+        }
         CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> announce(request, starts));
         return request.preview()
                 ? recorded
@@ -146,7 +149,7 @@ public final class Restores {
     }
 
     private CompletableFuture<Restored> announce(RecordRestore request, List<LastStart> starts) {
-        long dueFrom = Collections.min(keptBy(starts, true));
+        long dueFrom = Collections.min(keptBy(starts, request));
         long kept = dueFrom != Recovery.SPARED
                 ? dueFrom
                 : catalog.recoveries().stream()
@@ -160,7 +163,7 @@ public final class Restores {
                 isDue ? marks.collect(STRAGGLER_MICROS) : CompletableFuture.completedFuture(List.of());
         return marked.thenCompose(running -> askAll().thenCompose(latest -> editor.decide(draft -> {
             if (isDue && !isRecorded(request.ticket())) {
-                record(draft, latest, running, true, request.ticket());
+                record(draft, latest, running, request);
             }
             return new Restored(kept, catalog.dates().millisOf(kept));
         })));
@@ -192,14 +195,15 @@ public final class Restores {
      * Returns the stamp up to which each shard is sure to be as it was. Spares the shards whose last start has its record,
      * since a second would void the offsets given out after it.
      */
-    private List<Long> keptBy(List<LastStart> starts, boolean announced) {
+    private List<Long> keptBy(List<LastStart> starts, @Nullable RecordRestore announcement) {
         // Disks that go back must start anew. So where others have, a shard that has run since its log began is sound.
         boolean anyRestarted = starts.stream().anyMatch(Restores::hasRestarted);
         List<Long> kept = new ArrayList<>();
         for (int shard = 0; shard < starts.size(); shard++) {
             LastStart start = starts.get(shard);
             LogMarks.Restore restore = unrecordedIn(shard, start);
-            boolean mayHaveGoneBack = announced
+            boolean mayHaveGoneBack = announcement != null
+                    && (announcement.shards().isEmpty() || announcement.shards().contains(shard))
                     && (hasRestarted(start) || !anyRestarted)
                     && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
             kept.add(restore != null ? restore.after() : mayHaveGoneBack ? start.shared() : Recovery.SPARED);
@@ -216,7 +220,9 @@ public final class Restores {
         return restore == null || catalog.hasRecorded(shard, restore.id()) ? null : restore;
     }
 
-    private void record(Draft draft, List<LastStart> starts, List<Folder> running, boolean announced, long ticket) {
+    private void record(Draft draft, List<LastStart> starts, List<Folder> running, @Nullable RecordRestore announcement) {
+        boolean announced = announcement != null;
+        long ticket = announcement == null ? 0 : announcement.ticket();
         if (!announced && !catalog.hasNamedRestore()) {
             return;
         }
@@ -224,7 +230,7 @@ public final class Restores {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
         }
-        List<Long> kept = keptBy(starts, announced);
+        List<Long> kept = keptBy(starts, announcement);
         List<Long> recordedAt = new ArrayList<>();
         List<Integer> noticedIn = new ArrayList<>();
         for (int shard = 0; shard < starts.size(); shard++) {

@@ -279,9 +279,14 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     public record ChangeSettings(
             long ticket, @Nullable ClusterSettings before, ClusterSettings after, List<Integer> lostTables)
             implements Request<Done> {}
-    /** Says that the cluster's last start was from older copies of all its disks, or only asks what those held. */
+
+    /**
+     * Says that the last start of some shards was from older copies of their disks, or only asks what those held.
+     *
+     * @param shards empty for all. Those that have noticed copies always count
+     */
     @Tag(140)
-    public record RecordRestore(long ticket, boolean preview) implements Request<Restored> {}
+    public record RecordRestore(long ticket, boolean preview, List<Integer> shards) implements Request<Restored> {}
 
     /** The last stamp that the restored disks held. */
     @Tag(141)

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.util.ArrayList;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -75,10 +76,19 @@ final class RecoverCommand extends ClientCommand {
     @Option(names = "--restored", description = "Instead of a shard: the cluster last started from a backup.")
     boolean restored;
 
+    @Option(
+            names = "--shards",
+            split = ",",
+            paramLabel = "SHARD",
+            description = "With --restored: only these have gone back, besides any that are held. Default: all.")
+    List<Integer> shards = new ArrayList<>();
+
     @Override
     void run(BraidClient client) {
         if (restored && !name.isEmpty()) {
-            throw invalid("--restored is about the whole cluster. Give no shard with it.");
+            throw invalid("--restored is about the whole cluster. Give no shard with it, or list some with --shards.");
+        } else if (!restored && !shards.isEmpty()) {
+            throw invalid("--shards says which shards were restored. Give it only with --restored.");
         } else if (plan != null && (restored || !force)) {
             throw invalid("--plan names the preview that --force applies to shards. Give it only with those.");
         } else if (restored) {
@@ -90,7 +100,7 @@ final class RecoverCommand extends ClientCommand {
 
     private void recordRestore(BraidClient client) {
         Restored outcome = client.await(
-                force ? client.admin().recordRestore() : client.admin().previewRestore());
+                force ? client.admin().recordRestore(shards) : client.admin().previewRestore(shards));
         String keptUntil = outcome.time().toString();
         output().print(
                         new Restore(force, keptUntil),

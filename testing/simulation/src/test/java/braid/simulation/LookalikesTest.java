@@ -59,27 +59,6 @@ final class LookalikesTest extends Story {
         assertThat(isSaved("after")).as(SYMPTOM).isTrue();
     }
 
-    @ExpectedToFail
-    void anAnnouncementSparesShardsThatHaveOnlyHadAPowerCut() {
-        start(6, 2, 20, 1);
-        pass(1);
-        cluster.nodes.forEach(node -> node.host.crash());
-        cluster.nodes.forEach(SimNode::restart);
-        assertThat(isSaved("since")).isTrue();
-        for (SimNode moved : cluster.replicasOf(1)) {
-            moved.host.kill();
-            moved.host.disk().copyIn(moved.host.disk().copy());
-        }
-        cluster.nodes.forEach(SimNode::startIfDown);
-        pass(5);
-
-        world.await(cluster.operator.admin().recordRestore());
-
-        var restore = node(0).node().context().catalog().recoveries().get(0);
-        assertThat(restore.concerns(1)).isTrue();
-        assertThat(restore.concerns(0)).as(SYMPTOM).isFalse();
-    }
-
     private boolean isSaved(String value) {
         BraidClient client = cluster.client(cluster.newHost("writer-" + value.replace(' ', '-')));
         CompletableFuture<?> write = client.writer().put("orders", keyIn(0), value);
