@@ -7,6 +7,7 @@ So the fault in the second can be traded for a breach of that promise, but not r
 | --- | --- | --- | --- |
 | 0 and 1, with 2 absent and silent | Resume after a restart, since 2 is dead. | Acknowledge writes if 2 was recovered, and is now paused, stopped or cut off. A refused connection shows nothing: 2 may have served and stopped. | The case `given-up-nodes-serve-as-they-return` |
 | 0, which lists only itself and hears nobody | Serve, as a single node after a power cut. | Serve if its disk was rolled back to before the cluster grew. A copy of the files is noticed, and held. | `LookalikesTest` |
+| Two named folders of a shard that are newer than its third | Keep all they have, since in a backup one replica may be behind. | Bring back what the restore gave up. [One newer folder](bugs/newer-folder-among-backups.md) stops. No second reader has seen this row. | `LookalikesTest` |
 | Empty founders, at `cluster init` | Found a cluster. | Found a second one if all nodes with data are stopped (DC24). | None |
 | Live nodes that dial a founder of a history which has ended theirs | Stop, since that restore is real. | Stop for a drill's folder at that address (JN33). They keep their data. | None |
 
@@ -17,8 +18,6 @@ A and B then have just the disks of a run without that write, in which they must
 
 ## Open without a proof
 
-- A newer folder that is named and started with the backups wins, and brings back what the restore gave up. No later write is lost. The fixer took that for inevitable, since in a backup one replica may lag and another disk be old.
-  The second reader showed a way: nodes could stop and ask if one folder has a cold start that both others lack. That was not built. The test is in `LookalikesTest`.
 - In a cluster of over 12 nodes, given-up nodes may reach a node that knows of the recovery, and [ask](asking-around.md) only others.
 - A majority that was cut off together and kept its leaders goes on until its first message from the survivor.
 - A salvage after a recovery of 0.3.0 repeats kept changes (upgrade/09). Those terms have no ids. The recorded safe point is no stand-in: 0.3.0 took the end of the survivor's log, committed or not, so using it could hide

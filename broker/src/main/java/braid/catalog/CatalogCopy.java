@@ -61,6 +61,7 @@ public final class CatalogCopy implements Catalog {
     private final int self;
     private final List<String> seeds;
     private final CopyFile file;
+    private final boolean keepsNewer;
     private final List<Runnable> listeners = new ArrayList<>();
     private final NavigableMap<String, Fact> facts = new TreeMap<>();
 
@@ -96,6 +97,7 @@ public final class CatalogCopy implements Catalog {
         self = config.id();
         long[] mark = MARK.read(host.disk());
         folderMark = mark == null ? 0 : mark[0];
+        keepsNewer = HistoryName.keepsNewer(host.disk());
         seeds = config.founders();
         file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::historyName);
         List<Fact> saved = file.load();
@@ -181,6 +183,11 @@ public final class CatalogCopy implements Catalog {
     /** Returns whether an operator has named a restore of which the catalog has no record yet. */
     public boolean hasNamedRestore() {
         return cluster() != 0 && !historyName.equals(branch.name());
+    }
+
+    /** Returns whether this folder is said to be of the same moment as the others of a restore that is under way. */
+    public boolean isOfOneBackup() {
+        return hasNamedRestore() && !keepsNewer;
     }
 
     /** Returns the names of the last few histories before this folder's, once the restore that began it is on record. */

@@ -27,7 +27,23 @@ public final class HistoryName {
     private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_.:+-]{1," + MAX_LENGTH + "}");
     private static final NumbersFile FILE = new NumbersFile("restore-name", MAX_LENGTH / Long.BYTES);
 
+    /** An empty file. It counts only until the restore is recorded, and each naming decides anew. */
+    private static final String KEEPS_NEWER = "restore-keeps-newer";
+
     private HistoryName() {}
+
+    /** Takes an operator's word on whether the folder may be newer than its restore's other backups. */
+    public static void keepNewer(Disk disk, boolean keeps) throws IOException {
+        disk.delete(KEEPS_NEWER);
+        if (keeps) {
+            disk.create(KEEPS_NEWER).close();
+        }
+        disk.syncFolder();
+    }
+
+    static boolean keepsNewer(Disk disk) throws IOException {
+        return disk.list(KEEPS_NEWER).contains(KEEPS_NEWER);
+    }
 
     /** Throws unless a folder has a cluster's data, and has never been of a history with this name. */
     public static void requireNew(Disk disk, String name) throws IOException {

@@ -69,10 +69,16 @@ public final class Anchor {
 
     /** Takes an operator's word that a folder has gone back to a backup, from which a new history begins. Blocks. */
     public static void nameRestore(Disk disk, String history) throws IOException {
+        nameRestore(disk, history, false);
+    }
+
+    /** Does the same, and says whether the folder may be newer than the other nodes' backups. Blocks. */
+    public static void nameRestore(Disk disk, String history, boolean keepsNewer) throws IOException {
         HistoryName.requireNew(disk, history);
         requireNoNewerFiles(disk);
         try {
             markRestored(disk);
+            HistoryName.keepNewer(disk, keepsNewer);
         } catch (Disk.FullException full) {
             throw noRoom();
         }

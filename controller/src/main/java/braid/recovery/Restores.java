@@ -72,6 +72,7 @@ public final class Restores {
     public void start() {
         context.dispatcher().serve(ReadLastStart.class, (link, read) -> lastStartOf(shards.ledOrHeld(read.shard())));
         marks.serve(shards.replicas());
+        shards.replicas().expectOneMomentWhile(catalog::isOfOneBackup);
         shards.serve(RestoreNoticed.class, (shard, noticed) -> recordNoticed());
         editor.serve(RecordRestore.class, this::recordAnnounced);
         editor.serve(AcceptNewGroups.class, accept -> editor.decide(draft -> acceptNewGroups(draft, accept)));

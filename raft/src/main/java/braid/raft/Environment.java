@@ -56,6 +56,9 @@ public interface Environment {
     /** A node's replica is of another history. If it leads, this node must stop. */
     void onOtherHistory(int node, boolean leads);
 
+    /** This folder is a copy, with commits that the other voters' all lack. Returns whether it may bring them back; if not, the node stops. */
+    boolean mayOutdateOtherCopies();
+
     /** Returns whether the nodes within reach have just been asked if the cluster has given this replica up, and otherwise begins that. */
     boolean hasAskedAround();
 

@@ -1,5 +1,6 @@
 package braid.raft;
 
+import java.util.stream.Stream;
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Inquiry;
 import java.util.List;
@@ -107,12 +108,29 @@ final class TermInquiry {
     /** Returns the term to start from, once enough have answered. */
     OptionalLong outcome() {
         OptionalLong term = termByAnswers();
+        if (self.state().copied() && hasCommitsOfItsOwn() && !self.environment.mayOutdateOtherCopies()) {
+            return OptionalLong.empty();
+        }
         // Voters that have all just started may be those that a forced recovery or a restore has given up.
         boolean mayGoOn = term.isEmpty()
                 || self.log.lastIndex() == 0
                 || members.hasMajority(this::vouches)
                 || self.environment.hasAskedAround();
         return mayGoOn ? term : OptionalLong.empty();
+    }
+
+    /** Disks of one moment cannot be so, since a commit is on two of them before anyone knows of it. */
+    private boolean hasCommitsOfItsOwn() {
+        LogPosition committed = self.log.position(self.commit());
+        return Stream.of(self.log.membersAt(self.commit()), self.members())
+                        .allMatch(each -> each.present().size() > 1
+                                && each.presentOrFormer().stream().allMatch(this::hasALog))
+                && answers.values().stream().allMatch(answer -> committed.isAfter(answer.last()));
+    }
+
+    private boolean hasALog(int node) {
+        Answer answer = answers.get(node);
+        return node == self.node || (answer != null && answer.last().index() > 0);
     }
 
     private OptionalLong termByAnswers() {

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.util.function.BooleanSupplier;
 import braid.host.Loop;
 import braid.raft.Budgets;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.function.Supplier;
  *
  * @param wake asks for a flush later in this turn of the loop
  * @param askAround see {@link Replicas#askAroundBy}
+ * @param expectsOneMoment see {@link Replicas#expectOneMomentWhile}
  */
 record ReplicaEnvironment(
         int self,
@@ -20,4 +22,5 @@ record ReplicaEnvironment(
         Budgets budgets,
         Runnable wake,
         Runnable onElected,
-        Supplier<CompletableFuture<?>> askAround) {}
+        Supplier<CompletableFuture<?>> askAround,
+        BooleanSupplier expectsOneMoment) {}

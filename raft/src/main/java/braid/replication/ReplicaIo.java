@@ -159,6 +159,22 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public boolean mayOutdateOtherCopies() {
+        if (!node.expectsOneMoment().getAsBoolean()) {
+            return true;
+        }
+        node.loop()
+                .fail(new BraidException(
+                        ErrorCode.CONFLICT,
+                        ("This data folder is newer than the other backups of its restore: it has committed entries of %s that"
+                                        + " they all lack. Stop all nodes and restore each again, giving this one its backup or an"
+                                        + " empty folder. To keep its later changes instead, name it again with 'braid node restore"
+                                        + " --keep-newer', and start it.")
+                                .formatted(Words.shards(List.of(shard)))));
+        return false;
+    }
+
+    @Override
     public boolean hasAskedAround() {
         if (askedAround == null) {
             askedAround = node.askAround().get();

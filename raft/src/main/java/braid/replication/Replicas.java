@@ -1,5 +1,6 @@
 package braid.replication;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -68,6 +69,7 @@ public final class Replicas {
 
     private SupersededListener superseded = (shard, node, term) -> {};
     private Supplier<CompletableFuture<?>> askAround = () -> CompletableFuture.completedFuture(null);
+    private BooleanSupplier expectsOneMoment = () -> false;
     private CompletableFuture<?> askedSincePause = CompletableFuture.completedFuture(null);
     private long awakeAtMicros = Long.MAX_VALUE;
     private long electionsWon;
@@ -86,7 +88,7 @@ public final class Replicas {
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         room = new JournalRoom(commits, self, this::canSave);
         surroundings = new ReplicaEnvironment(
-                self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get());
+                self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get(), () -> expectsOneMoment.getAsBoolean());
         absences = new MissingReplicas(surroundings, this::create);
     }
 
@@ -157,6 +159,11 @@ public final class Replicas {
     /** Sets what replicas wait for before they go on after a long silence. That may {@linkplain #setAside set them aside}. */
     public void askAroundBy(Supplier<CompletableFuture<?>> way) {
         askAround = way;
+    }
+
+    /** While a condition holds, the node stops if it has started from a copy that is newer than all other voters' disks. */
+    public void expectOneMomentWhile(BooleanSupplier condition) {
+        expectsOneMoment = condition;
     }
 
     /** Takes a {@link PeerMessage}. */

@@ -28,9 +28,14 @@ final class RestoreCommand extends BraidCommand {
             description = "The same on all nodes, and used for no restore before.")
     String history;
 
+    @Option(
+            names = "--keep-newer",
+            description = "Keep the changes that the other nodes' backups lack. Default: the node stops if it has any.")
+    boolean keepNewer;
+
     @Override
     public Integer call() throws IOException {
-        RestoredFolder.name(folder, history);
+        RestoredFolder.name(folder, history, keepNewer);
         output().print(
                         new Report(folder.toString(), history),
                         "A start from %s will begin history '%s'. Give every restored folder that name."

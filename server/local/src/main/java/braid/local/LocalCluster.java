@@ -217,7 +217,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Names the history that a stopped node's restored data begins, as {@code braid node restore} does. */
     public void nameRestore(int node, String history) {
         try {
-            RestoredFolder.name(dataDir(node), history);
+            RestoredFolder.name(dataDir(node), history, false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

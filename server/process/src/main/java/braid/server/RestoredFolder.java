@@ -12,7 +12,7 @@ import java.nio.file.Path;
 public final class RestoredFolder {
     private RestoredFolder() {}
 
-    public static void name(Path folder, String history) throws IOException {
+    public static void name(Path folder, String history, boolean keepsNewer) throws IOException {
         if (!Files.exists(folder.resolve("catalog")) && !Files.exists(folder.resolve(Anchor.FILE))) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
@@ -20,7 +20,7 @@ public final class RestoredFolder {
                             .formatted(folder));
         }
         try (FileDisk disk = new FileDisk(folder)) {
-            Anchor.nameRestore(disk, history);
+            Anchor.nameRestore(disk, history, keepsNewer);
         }
     }
 }

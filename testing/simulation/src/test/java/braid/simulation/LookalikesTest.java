@@ -31,13 +31,15 @@ final class LookalikesTest extends Story {
         assertThat(isSaved("astray")).as(SYMPTOM).isFalse();
     }
 
+    /** They are a backup of a later moment, in which the third replica is behind. */
     @ExpectedToFail
-    void aNewerFolderThatIsNamedAndStartedWithTheBackupsBringsNothingBack() {
+    void twoNewerFoldersThatAreNamedBesideOneBackupBringNothingBack() {
         start(3, 2, 20, 1);
         pass(1);
-        List<SimDisk.Image> folders = new ArrayList<>(backUp());
+        SimDisk.Image backup = backUp().get(0);
         assertThat(isSaved("given up")).isTrue();
-        folders.set(2, backUp().get(2));
+        List<SimDisk.Image> folders = new ArrayList<>(backUp());
+        folders.set(0, backup);
 
         restore(folders, Duration.ZERO);
 
