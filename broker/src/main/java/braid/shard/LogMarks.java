@@ -25,10 +25,14 @@ public final class LogMarks {
             @Nullable Restore restore,
             long coldStartUnsure,
             @Nullable Lapse lapse,
-            List<Span> gaps) {}
+            List<Span> gaps,
+            @Nullable Restart restart) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
+
+    /** Where the log ended when most of its replicas started from their disks, and how much of it any history from those has. */
+    public record Restart(long after, long shared) {}
 
     /** The changes up to a stamp have been past retention. Later ones that are gone were trimmed for the size. */
     public record Lapse(long through) {}
@@ -44,6 +48,7 @@ public final class LogMarks {
     private long coldStartAfter;
     private long coldStartUnsure;
     private @Nullable Restore restore;
+    private @Nullable Restart restart;
     private @Nullable Lapse lapse;
 
     LogMarks(@Nullable Saved saved) {
@@ -52,6 +57,7 @@ public final class LogMarks {
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
+        restart = saved == null ? null : saved.restart;
         lapse = saved == null ? null : saved.lapse;
         gaps = new ChangeGaps(saved == null ? List.of() : saved.gaps);
     }
@@ -86,6 +92,11 @@ public final class LogMarks {
         return restore;
     }
 
+    /** Returns the last time that most replicas started beside one that ran on, unless all have started since. */
+    public @Nullable Restart partialRestart() {
+        return restart;
+    }
+
     /** Returns the furthest that any trim has named, or null if all were an earlier release's. */
     public @Nullable Lapse lapse() {
         return lapse;
@@ -96,6 +107,9 @@ public final class LogMarks {
         if (start.cold()) {
             coldStartAfter = lastStamp;
             coldStartUnsure = start.unsure();
+            restart = null;
+        } else if (start.mostRestarted()) {
+            restart = new Restart(lastStamp, lastStamp - start.unsure());
         }
         if (start.restored()) {
             restore = new Restore(start.id(), lastStamp - start.unsure());
@@ -118,6 +132,13 @@ public final class LogMarks {
 
     Saved toCheckpoint() {
         return new Saved(
-                epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure, lapse, gaps.toCheckpoint());
+                epochs.steps(),
+                starts.steps(),
+                coldStartAfter,
+                restore,
+                coldStartUnsure,
+                lapse,
+                gaps.toCheckpoint(),
+                restart);
     }
 }

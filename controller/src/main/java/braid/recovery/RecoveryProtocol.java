@@ -78,9 +78,15 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
      * @param coldStartAfter where its log ended when all its replicas last started from their disks
      * @param shared how much of that log any history from those disks has
      * @param closed the stamp of an entry that it has committed for this answer
+     * @param partial see {@link LogMarks#partialRestart}
      */
     @Tag(359)
     record LastStart(
-            long coldStartAfter, long shared, LogMarks.@Nullable Restore restore, long closed, RecoveryNote note)
+            long coldStartAfter,
+            long shared,
+            LogMarks.@Nullable Restore restore,
+            long closed,
+            RecoveryNote note,
+            LogMarks.@Nullable Restart partial)
             implements Message {}
 }

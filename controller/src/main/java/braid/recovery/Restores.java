@@ -120,7 +120,8 @@ public final class Restores {
                         shard.marks().sharedAtColdStart(),
                         shard.marks().restore(),
                         closed,
-                        RecoveryNote.in(shard.registers())));
+                        RecoveryNote.in(shard.registers()),
+                        shard.marks().partialRestart()));
     }
 
     private CompletableFuture<Done> recordNoticed() {
@@ -203,17 +204,27 @@ public final class Restores {
         for (int shard = 0; shard < starts.size(); shard++) {
             LastStart start = starts.get(shard);
             LogMarks.Restore restore = unrecordedIn(shard, start);
-            boolean mayHaveGoneBack = announcement != null
-                    && (announcement.shards().isEmpty() || announcement.shards().contains(shard))
-                    && (hasRestarted(start) || !anyRestarted)
-                    && !catalog.wasRestoredAfter(start.coldStartAfter(), shard);
-            kept.add(restore != null ? restore.after() : mayHaveGoneBack ? start.shared() : Recovery.SPARED);
+            boolean isAnnounced = announcement != null
+                    && (announcement.shards().isEmpty() || announcement.shards().contains(shard));
+            kept.add(
+                    restore != null
+                            ? restore.after()
+                            : isAnnounced ? keptAtUnrecordedStart(shard, start, anyRestarted) : Recovery.SPARED);
         }
         return kept;
     }
 
+    private long keptAtUnrecordedStart(int shard, LastStart start, boolean anyRestarted) {
+        if ((start.coldStartAfter() != Stamps.NONE || !anyRestarted)
+                && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
+            return start.shared();
+        }
+        LogMarks.Restart partial = start.partial();
+        return partial == null || catalog.wasRestoredAfter(partial.after(), shard) ? Recovery.SPARED : partial.shared();
+    }
+
     private static boolean hasRestarted(LastStart start) {
-        return start.coldStartAfter() != Stamps.NONE || start.restore() != null;
+        return start.coldStartAfter() != Stamps.NONE || start.restore() != null || start.partial() != null;
     }
 
     private LogMarks.@Nullable Restore unrecordedIn(int shard, LastStart start) {
@@ -221,7 +232,8 @@ public final class Restores {
         return restore == null || catalog.hasRecorded(shard, restore.id()) ? null : restore;
     }
 
-    private void record(Draft draft, List<LastStart> starts, List<Folder> running, @Nullable RecordRestore announcement) {
+    private void record(
+            Draft draft, List<LastStart> starts, List<Folder> running, @Nullable RecordRestore announcement) {
         boolean announced = announcement != null;
         long ticket = announcement == null ? 0 : announcement.ticket();
         if (!announced && !catalog.hasNamedRestore()) {

@@ -52,11 +52,15 @@ final class Leadership {
         recentCommits.add(self.commit());
         boolean cold = votes.values().stream().noneMatch(cast -> cast.vote().trusted());
         boolean restored = self.log.lastIndex() > 0 && restsOnCopies(votes);
+        boolean mostRestarted = self.members()
+                .hasMajority(node ->
+                        votes.containsKey(node) && !votes.get(node).vote().trusted());
         // A forced recovery has no votes, and records a safe point of its own.
-        long unsure = (cold || restored) && !votes.isEmpty()
+        long unsure = (cold || restored || mostRestarted) && !votes.isEmpty()
                 ? self.log.lastEntry().stamp() - SharedPast.lastStampOf(self, votes)
                 : 0;
-        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold, restored, unsure));
+        firstIndex = appendOwn(
+                members, new TermStart(self.environment.random().nextInt() | 1, cold, restored, unsure, mostRestarted));
         self.ceaseToBeCopied();
         votes.forEach((node, cast) -> {
             Progress voter = follower(node);

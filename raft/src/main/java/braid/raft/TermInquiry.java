@@ -1,6 +1,5 @@
 package braid.raft;
 
-import java.util.stream.Stream;
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Inquiry;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

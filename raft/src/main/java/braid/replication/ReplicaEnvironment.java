@@ -1,9 +1,9 @@
 package braid.replication;
 
-import java.util.function.BooleanSupplier;
 import braid.host.Loop;
 import braid.raft.Budgets;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**

@@ -1,6 +1,5 @@
 package braid.replication;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Host;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -88,7 +88,16 @@ public final class Replicas {
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         room = new JournalRoom(commits, self, this::canSave);
         surroundings = new ReplicaEnvironment(
-                self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++, () -> askAround.get(), () -> expectsOneMoment.getAsBoolean());
+                self,
+                loop,
+                contacts,
+                commits,
+                room,
+                budgets,
+                this::wake,
+                () -> electionsWon++,
+                () -> askAround.get(),
+                () -> expectsOneMoment.getAsBoolean());
         absences = new MissingReplicas(surroundings, this::create);
     }
 

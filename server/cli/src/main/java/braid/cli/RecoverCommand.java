@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.util.ArrayList;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -10,6 +9,7 @@ import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.Stalled;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,17 +1,17 @@
 package braid.simulation;
 
-import java.util.Comparator;
-import braid.model.Dates;
 import static braid.model.Invariants.check;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.replication.ReplicaStatus;
 import braid.simulation.check.Loss;
 import braid.testing.SimDisk;
 import braid.testing.World;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

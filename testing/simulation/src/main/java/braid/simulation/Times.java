@@ -1,9 +1,9 @@
 package braid.simulation;
 
-import braid.model.Stamps;
-import braid.model.Dates;
 import static braid.model.Invariants.check;
 
+import braid.model.Dates;
+import braid.model.Stamps;
 import braid.simulation.check.Write;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,11 +3,15 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog.Recovery;
+import braid.client.ReadOptions;
 import braid.model.ErrorCode;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two shards, each on three nodes of its own, the announcement of a restore covers. */
 final class AnnouncedShardsTest extends Story {
@@ -38,6 +42,34 @@ final class AnnouncedShardsTest extends Story {
         assertThat(announce(0)).containsExactly(0, 1);
     }
 
+    /** The third replica runs on, so the shard has no start of all its nodes. But it was cut off, and lacks the write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWithTwoRolledBackDisksCounts(boolean afterAnEarlierRestore) {
+        if (afterAnEarlierRestore) {
+            restore(backUp(), Duration.ZERO);
+        }
+        cluster.replicasOf(1).forEach(SimNode::restart);
+        awaitHealth();
+        SimNode behind = followerOf(0);
+        List<SimNode> pair =
+                cluster.replicasOf(0).stream().filter(node -> node != behind).toList();
+        var snapshots = pair.stream().map(node -> node.host.disk().copy()).toList();
+        network.isolate(behind.name());
+        world.await(cluster.client(cluster.newHost("application")).writer().put("orders", keyIn(0), "lost"));
+        long lost = SimCluster.shardOn(leaderOf(0), 0).logs().lastStamp();
+        pair.forEach(node -> node.host.crash());
+        pair.forEach(node -> node.host.disk().restore(snapshots.get(pair.indexOf(node))));
+        pass(3);
+        network.heal();
+        pair.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(read(ReadOptions.feed("orders").untilNow())).isEmpty();
+
+        assertThat(announce()).contains(0);
+        assertThat(lastRecord().keptIn(0)).isLessThan(lost);
+    }
+
     @Test
     void aShardThatDoesNotExistIsRefused() {
         assertRefused(ErrorCode.INVALID_ARGUMENT, () -> announce(2));
@@ -52,10 +84,11 @@ final class AnnouncedShardsTest extends Story {
     private List<Integer> announce(Integer... shards) {
         world.await(cluster.operator.admin().recordRestore(List.of(shards)));
         awaitHealth();
+        return IntStream.range(0, 2).filter(lastRecord()::concerns).boxed().toList();
+    }
+
+    private Recovery lastRecord() {
         List<Recovery> all = node(0).node().context().catalog().recoveries();
-        return IntStream.range(0, 2)
-                .filter(all.get(all.size() - 1)::concerns)
-                .boxed()
-                .toList();
+        return all.get(all.size() - 1);
     }
 }

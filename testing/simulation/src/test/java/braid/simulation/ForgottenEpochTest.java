@@ -1,9 +1,7 @@
 package braid.simulation;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -15,6 +13,8 @@ import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard keeps only so many epochs below its last trim, and the cursor of a quiet table may be older. */
 class ForgottenEpochTest extends Story {
@@ -71,7 +71,9 @@ class ForgottenEpochTest extends Story {
     void andAfterMoreThanAShardKeeps() {
         ReadOptions resumed = soundCursorBefore(4_200);
 
-        assertThat(catchThrowable(() -> read(resumed))).as(ExpectedToFail.SYMPTOM).isNull();
+        assertThat(catchThrowable(() -> read(resumed)))
+                .as(ExpectedToFail.SYMPTOM)
+                .isNull();
     }
 
     private ReadOptions soundCursorBefore(int terms) {

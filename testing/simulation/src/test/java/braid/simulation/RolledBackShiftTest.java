@@ -34,7 +34,9 @@ final class RolledBackShiftTest extends Story {
         assertThat(now.get(1).time()).isBefore(lost.time().minusSeconds(100));
         assertRefused(
                 ErrorCode.CURSOR_UNSAFE,
-                () -> read(ReadOptions.feed("orders").from(Start.after(lost.cursor())).untilNow()));
+                () -> read(ReadOptions.feed("orders")
+                        .from(Start.after(lost.cursor()))
+                        .untilNow()));
     }
 
     @Test
