@@ -1,6 +1,6 @@
 # A failed or dead Kafka producer's write landed over a newer value
 
-**Found by** a reading of the code, and then shown on real nodes. One case is **still open**.
+**Found by** a reading of the code, and then shown on real nodes. The last section has the present fix.
 
 **How it showed.** In a pinned table beside a flood, a dead producer's record was saved 8 s after its successor's. In a hashed table, 8 to 14 of 60 keys ended on a value that had failed in an outage.
 
@@ -31,5 +31,14 @@ three more entries come before they are saved, and up to 2 s if another of their
 **Test.** `IntakeOutagesTest`, of which three cases failed before. On six real nodes, 13 of 13 keys ended on the failed value before, and none after.
 Six librdkafka producers then wrote 154,488 records through eight outages, each once and in order. Each was one run.
 
-**What is left.** A batch that is saved in part is still finished however late, and so is one whose other shard is down when the intake returns. `norDoesOneThatWasSavedInPart` is expected to fail.
 Parts belong to no token at the gate, since one holds the changes of many.
+
+## A batch that was saved in part
+
+Such a batch was still finished over newer writes, and so was one whose other shard was down when the intake returned.
+
+**Fix.** [Shards reserve a round's keys before it is committed](../late-parts.md#reserving-the-keys), which has the costs. It replaces both fixes above for hashed tables.
+
+**Test.** In `IntakeOutagesTest`, `theRestOfOneThatWasSavedInPartComesBeforeANewerWrite` and `noPartOfABatchIsSavedWhileOneOfItsShardsIsCutOff`; all four cases failed before.
+They replace `norDoesOneThatWasSavedInPart`, which nothing could pass: it had the newer write acknowledged during the cut, and yet wanted the cut-off part before it.
+On six real nodes, four librdkafka producers wrote 37,915 records through six pauses of one or two nodes, each once and in order.

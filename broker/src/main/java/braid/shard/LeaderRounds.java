@@ -26,7 +26,6 @@ final class LeaderRounds {
     private static final int OFF_LOOP_DIVISOR = 16;
 
     final WriteGate gate;
-    final OwedParts owedParts;
     final StampClock clock;
     final DateCheck dateCheck;
 
@@ -44,7 +43,6 @@ final class LeaderRounds {
         this.clock = new StampClock(context);
         this.dateCheck = new DateCheck(context);
         this.gate = WriteGate.of(context);
-        this.owedParts = new OwedParts(context.loop());
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
 
@@ -88,7 +86,6 @@ final class LeaderRounds {
     }
 
     void answer(Link proxy, Ack ack) {
-        owedParts.onAnswer(ack);
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }

@@ -2,7 +2,6 @@ package braid.shard;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +21,6 @@ public final class LogEntrance {
         if (LeaderStopwatch.hasPassed(batch.deadline(), now)) {
             return LeaderStopwatch.tooLate(shard.id());
         }
-        return LateParts.isBarred(shard, batch)
-                ? new BraidException(ErrorCode.CLOSED, "Shard " + shard.id() + " has barred this part.")
-                : LossJudge.refusalOf(batch, shard, catalog);
+        return LossJudge.refusalOf(batch, shard, catalog);
     }
 }

@@ -102,7 +102,7 @@ final class Proposer {
         if (refuseIfLate(write)) {
             return;
         }
-        leading.owedParts.admit(shard, batch);
+        shard.checkWrite(batch);
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
         leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
     }

@@ -86,6 +86,7 @@ public final class Shard implements StateMachine {
 
     private boolean held;
     private boolean awaitsIntakes;
+    private Consumer<Batch> writeCheck = batch -> {};
     /** Counts the times that the state was replaced, which outdates the seals under way. */
     private int generation;
 
@@ -276,6 +277,20 @@ public final class Shard implements StateMachine {
     /** Says whether writers, and readers of the present, must wait while this leader fetches older writes from intakes. */
     public void awaitIntakes(boolean waiting) {
         awaitsIntakes = waiting;
+    }
+
+    /** Sets what throws if a batch that comes to this leader must wait for an intake's older part. */
+    public void checkWritesBy(Consumer<Batch> check) {
+        writeCheck = check;
+    }
+
+    void checkWrite(Batch batch) {
+        writeCheck.accept(batch);
+    }
+
+    /** Returns the number of the last part that is saved here of the intake in some shard, or 0. */
+    public long lastPartFrom(int intake) {
+        return sessions.lastNumberOf(Batch.permanentSession(intake));
     }
 
     /** Throws if the shard should take no more writes for now. */

@@ -202,14 +202,6 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(461)
     public record LastPart(long number) implements Message {}
 
-    /** Asks a shard to take none of an intake's late parts with these numbers, unless it still keeps newer writes behind them. */
-    @Tag(674)
-    public record BarParts(int shard, int intake, long first, long last) implements ToShard<BarredParts> {}
-
-    /** The last number that is saved, and that through which no other ever will be. */
-    @Tag(675)
-    public record BarredParts(long saved, long through) implements Message {}
-
     @Tag(77)
     public record Epoch(int id) implements Message {}
 

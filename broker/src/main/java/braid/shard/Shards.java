@@ -19,7 +19,6 @@ import braid.raft.Checkpoint;
 import braid.replication.Replica;
 import braid.replication.Replicas;
 import braid.replication.ReplicationProtocol.PeerMessage;
-import braid.shard.ShardProtocol.BarParts;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
@@ -286,7 +285,6 @@ public final class Shards {
                 ReadClosedStamp.class,
                 (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
         serve(Fence.class, Fences::place);
-        serve(BarParts.class, (shard, parts) -> LateParts.bar(shard, leading.owedParts, parts));
         serve(
                 UpdateRegisters.class,
                 (shard, update) -> shard.update(update.puts()).thenApply(Stamped::new));

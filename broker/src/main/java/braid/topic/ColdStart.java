@@ -7,9 +7,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Command.Append;
-import braid.shard.LateParts;
 import braid.shard.LogEntrance;
-import braid.shard.OwedParts;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -26,9 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a shard's new leader save what the intakes still hold for it, before any other write. Their producers may have given
- * those parts up while the shard was down. If its replicas have all started from their disks, which may be a backup, the
- * parts may even have been acknowledged, and so readers wait too.
+ * Has a shard whose replicas have all started from their disks save what the intakes still hold for it, before any other
+ * write. The disks may be a backup from before those parts' reservations. The parts may then have been acknowledged since.
  *
  * <p>An intake leaves a register in a shard before it first commits a part for it. After a cold start the shard's leader
  * writes the register again once it has that intake's parts.
@@ -40,9 +37,6 @@ final class ColdStart {
     /** An intake whose shard is lost must not stop all others. Its parts are then saved late, if ever. */
     private static final long PATIENCE_MICROS = 30_000_000;
 
-    /** The same for any other change of leader. It is longer than the intake's own failover. */
-    private static final long WARM_PATIENCE_MICROS = 2_500_000;
-
     private static final long PAUSE_MICROS = 20_000;
     private static final Backlog NOTHING = new Backlog(List.of(), new long[0]);
 
@@ -51,16 +45,18 @@ final class ColdStart {
     private final NodeContext context;
     private final Shard shard;
     private final long term;
-    private final OwedParts owedParts;
+    private final Reservations reservations;
     private final List<Register> senders;
     private final long begunAt;
 
-    private ColdStart(NodeContext context, Shard shard, OwedParts owedParts) {
+    private ColdStart(NodeContext context, Shard shard, Reservations reservations) {
         this.context = context;
         this.shard = shard;
         this.term = shard.replica().term();
-        this.owedParts = owedParts;
-        this.senders = shard.registers().under(SENDERS);
+        this.reservations = reservations;
+        this.senders = shard.registers().under(SENDERS).stream()
+                .filter(sender -> sender.stamp() <= shard.marks().coldStartAfter())
+                .toList();
         this.begunAt = context.loop().nowMicros();
     }
 
@@ -76,17 +72,12 @@ final class ColdStart {
     }
 
     /** To be called when this node begins to lead a shard. */
-    static void catchUp(NodeContext context, Shard shard, OwedParts owedParts) {
-        ColdStart start = new ColdStart(context, shard, owedParts);
-        shard.awaitIntakes(start.senders.stream().anyMatch(start::isCold));
-        owedParts.setFetching(shard.id(), !start.senders.isEmpty());
+    static void catchUp(NodeContext context, Shard shard, Reservations reservations) {
+        ColdStart start = new ColdStart(context, shard, reservations);
+        shard.awaitIntakes(!start.senders.isEmpty());
         if (!start.senders.isEmpty()) {
             start.attempt();
         }
-    }
-
-    private boolean isCold(Register sender) {
-        return sender.stamp() <= shard.marks().coldStartAfter();
     }
 
     private void attempt() {
@@ -99,7 +90,6 @@ final class ColdStart {
                 saved -> {
                     if (!isOver()) {
                         shard.awaitIntakes(false);
-                        owedParts.setFetching(shard.id(), false);
                     }
                 },
                 refusal -> context.loop().schedule(PAUSE_MICROS, this::attempt));
@@ -107,12 +97,8 @@ final class ColdStart {
 
     private CompletableFuture<Backlog> fetch(Register sender) {
         int intake = Integer.parseInt(sender.key().substring(SENDERS.length()));
-        long left = isCold(sender) ? begunAt + PATIENCE_MICROS - context.loop().nowMicros() : 0;
-        return fetch(intake, Math.max(left, WARM_PATIENCE_MICROS)).exceptionallyCompose(busy -> fetch(sender));
-    }
-
-    /** Fails if the intake is there, and is about to have its parts ready. */
-    private CompletableFuture<Backlog> fetch(int intake, long patienceMicros) {
+        long patienceMicros =
+                Math.max(0, begunAt + PATIENCE_MICROS - context.loop().nowMicros());
         CompletableFuture<Backlog> backlog = new CompletableFuture<>();
         Loop.Timer patience = context.loop().schedule(patienceMicros, () -> {
             if (!isOver()) {
@@ -132,14 +118,7 @@ final class ColdStart {
                     context.loop(),
                     context.leaders().callOnce(request),
                     backlog::complete,
-                    refusal -> context.loop().schedule(PAUSE_MICROS, () -> {
-                        if (refusal.code() == ErrorCode.BUSY
-                                && context.loop().nowMicros() < begunAt + PATIENCE_MICROS) {
-                            backlog.completeExceptionally(refusal);
-                        } else {
-                            ask(intake, backlog);
-                        }
-                    }));
+                    refusal -> context.loop().schedule(PAUSE_MICROS, () -> ask(intake, backlog)));
         }
     }
 
@@ -148,13 +127,13 @@ final class ColdStart {
         if (isOver()) {
             return Futures.refused(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
         }
+        boolean hasAll = context.loop().nowMicros() < begunAt + PATIENCE_MICROS;
         List<Dated> parts = new ArrayList<>();
         for (Backlog backlog : backlogs) {
             long stamp = Long.MIN_VALUE;
-            // The intake numbers a barred part anew, and all that follow it.
             for (int i = 0;
                     i < backlog.parts().size()
-                            && !LateParts.isBarred(shard, backlog.parts().get(i));
+                            && (hasAll || !reservations.holdUp(backlog.parts().get(i)));
                     i++) {
                 stamp = Math.max(stamp, backlog.stamps()[i]);
                 parts.add(new Dated(stamp, backlog.parts().get(i)));
@@ -166,7 +145,6 @@ final class ColdStart {
                 entries.add(LogEntrance.submit(shard, context.catalog(), each.part, new Append(List.of(each.part)))));
         return Futures.all(entries)
                 .thenCompose(saved -> Futures.all(senders.stream()
-                        .filter(this::isCold)
                         .map(sender -> shard.update(List.of(new Put(sender.key(), Put.ANY, Bytes.EMPTY))))
                         .toList()));
     }

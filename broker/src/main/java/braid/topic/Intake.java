@@ -24,16 +24,18 @@ import braid.shard.LossJudge;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.BarredParts;
 import braid.topic.TopicProtocol.Backlog;
+import braid.topic.TopicProtocol.CheckReservation;
+import braid.topic.TopicProtocol.ReservationState;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -54,8 +56,8 @@ import org.jspecify.annotations.Nullable;
  * aside</em>, and others pass them. A batch that needs a stalled shard is refused for now, as is any that follows an
  * unsaved one of its producer and partition: a client takes the answer to a batch for that to all earlier ones.
  *
- * <p>Parts that a new leader finds, or whose shard has been out of touch, are late. Once their shards have barred them, a
- * {@link Withdrawal} takes out the batches of which nothing is saved, so that they cannot land over newer writes.
+ * <p>A round is committed only once each of its shards has a {@link Reservation} for its keys. So however late a part comes,
+ * it cannot land over a newer write.
  *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
@@ -77,11 +79,8 @@ final class Intake {
     /** Longer than a failover. */
     private static final long STALL_MICROS = 2_500_000;
 
-    /** A round that is made this long before a tick is committed by the time that the proxies send. */
-    private static final long LEAD_MICROS = 1_000;
-
-    /** For how long barred parts wait for the other shards that were asked. A batch that needs one of those is then finished. */
-    private static final long BARS_MICROS = 2_000_000;
+    /** A round that is planned this long before a tick is committed by the time that the proxies send. */
+    private static final long LEAD_MICROS = 2_000;
 
     private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
@@ -134,22 +133,26 @@ final class Intake {
     private final Shard shard;
     private final NewProducers newProducers;
     private final Forwarder forwarder;
+    private final Reserver reserver;
     private final Confirmations confirmations;
     private final Pacer pacer;
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
+
+    /** Those waiting submissions that the next round is planned for. */
+    private final Set<Submission> planned = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final ArrayDeque<OpenRound> open = new ArrayDeque<>();
     private final List<Round> finished = new ArrayList<>();
     private final Loop.Timer tidier;
 
-    /** By shard, the bars that no entry has dealt with yet. */
-    private final Map<Integer, BarredParts> bars = new TreeMap<>();
-
-    private long barsDueAt;
     private BitSet stalled = new BitSet();
     private IntakeRegistration introductions;
     private ProducerSequences producers;
     private Head head;
     private long waitingBytes;
+
+    /** The highest number of the entry that was proposed last. */
+    private long proposedNumber;
 
     /** The stamp of the head as this leader knows it. A round that it has missed then makes the next one fail. */
     private long headStamp;
@@ -166,9 +169,10 @@ final class Intake {
     Intake(NodeContext context, Shard shard, NewProducers newProducers, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
-        this.forwarder = new Forwarder(context, shard.id(), proxy, this::mayWithdraw, this::onBarred);
+        this.forwarder = new Forwarder(context.loop(), proxy);
+        this.reserver = new Reserver(context, shard.id(), STALL_MICROS, this::onReserved);
         this.confirmations = new Confirmations(context);
-        this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
+        this.pacer = new Pacer(context.loop(), context.beat()::micros, this::planRound);
         this.newProducers = newProducers;
         this.producers = new ProducerSequences(context, shard, PREFIX, newProducers);
         this.introductions = new IntakeRegistration(context, shard.id(), this::onIntroduced);
@@ -250,9 +254,6 @@ final class Intake {
         if (hasLoss() || head.recoveries < recoveries) {
             throw recovering();
         }
-        if (forwarder.inDoubt().get(target)) {
-            throw new BraidException(ErrorCode.BUSY, "The intake of shard " + shard.id() + " may withdraw its parts.");
-        }
         List<Batch> parts = new ArrayList<>();
         LongStream.Builder stamps = LongStream.builder();
         for (Round round : storedRounds()) {
@@ -264,6 +265,20 @@ final class Intake {
         return new Backlog(parts, stamps.build().toArray());
     }
 
+    /** A round that is not being planned here was proposed before the entry that this commits, or is never committed. */
+    CompletableFuture<ReservationState> check(CheckReservation asked) {
+        Reserver.Plan plan = reserver.plan();
+        return (plan != null && plan.id == asked.id()) || isStored(asked)
+                ? CompletableFuture.completedFuture(new ReservationState(true))
+                : shard.closeForRecord().thenApply(present -> new ReservationState(isStored(asked)));
+    }
+
+    private boolean isStored(CheckReservation asked) {
+        return storedRounds().stream()
+                .anyMatch(round ->
+                        round.reservation() == asked.id() && round.shards().get(asked.target()));
+    }
+
     void resend() {
         forwarder.resend();
     }
@@ -271,6 +286,7 @@ final class Intake {
     void close() {
         closed = true;
         tidier.cancel();
+        reserver.close();
         introductions.close();
         refuseAll(moved());
     }
@@ -288,7 +304,7 @@ final class Intake {
             committing = true;
             context.loop().execute(() -> commit(renames, head.number, head.recoveries, List.of(), this::load));
         } else if (!hasLoss()) {
-            forward(storedRounds(), List.of(), Forwarder.LONG_AGO);
+            forward(storedRounds(), List.of());
         }
     }
 
@@ -360,7 +376,7 @@ final class Intake {
                     .filter(part -> !own && !recovered.test(part.shard()))
                     .map(part -> withRecoveries(part, recoveries))
                     .toList();
-            puts.add(new Round(round.number(), kept, round.madeAfter(), round.origins()).toPut());
+            puts.add(new Round(round.number(), kept, round.madeAfter(), round.origins(), round.reservation()).toPut());
         }
         long number = Math.max(head.number, FIRST_NUMBER + recoveries * NUMBERS_PER_RECOVERY)
                 + (behind ? NUMBERS_PER_RECOVERY : 0);
@@ -397,50 +413,14 @@ final class Intake {
                 each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
             assessLoss();
-        } else if (!committing && !closed && areBarsDue()) {
-            withdraw();
-        } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
-            context.loop()
-                    .execute(this::commitRound); // A round can hardly grow, so the tick would only limit the rate.
         } else if (isRoundDue()) {
+            context.loop().execute(this::commitRound);
+        } else if (isPlanDue() && waitingBytes >= ROUND_BYTES / 2) {
+            context.loop().execute(this::planRound); // A round can hardly grow, so the tick would only limit the rate.
+        } else if (isPlanDue()) {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
             pacer.request();
         }
-    }
-
-    private boolean mayWithdraw(int target) {
-        return open.stream()
-                .anyMatch(round -> round.stored.origins().stream()
-                        .anyMatch(origin -> origin.bytesIn(target) > 0 && origin.mayBeWithdrawnFrom(round.unsaved)));
-    }
-
-    private void onBarred(int target, BarredParts bar) {
-        if (bars.isEmpty()) {
-            barsDueAt = context.loop().nowMicros() + BARS_MICROS;
-            context.loop().schedule(BARS_MICROS, this::advance);
-        }
-        bars.put(target, bar);
-        behind |= bar.saved() > head.number;
-        advance();
-    }
-
-    private boolean areBarsDue() {
-        return !bars.isEmpty()
-                && (bars.size() == forwarder.inDoubt().cardinality()
-                        || context.loop().nowMicros() >= barsDueAt);
-    }
-
-    /** Commits the rounds without their barred parts, and starts again from them. */
-    private void withdraw() {
-        Withdrawal withdrawal = new Withdrawal(storedRounds(), bars, head.number, producers::forget);
-        List<Put> puts = withdrawal.puts();
-        producers.takeChanges(puts, uptime());
-        finished.clear();
-        forwarder.lengthenLife();
-        commit(puts, withdrawal.lastNumber(), head.recoveries, List.of(), () -> {
-            refuseAll(recovering());
-            load();
-        });
     }
 
     /** Returns whether a round waits for no shard but stalled ones. */
@@ -458,22 +438,30 @@ final class Intake {
     private void refuseHeldUp(Submission submission) {
         for (int i = 0; i < submission.batches.size() && !stalled.isEmpty(); i++) {
             if (isHeldUp(submission.batches.get(i))) {
-                submission.outcomes.set(i, heldUp());
+                submission.outcomes.set(i, heldUp(stalled));
             }
         }
     }
 
-    private Outcome heldUp() {
+    private static Outcome heldUp(BitSet shards) {
         return new Outcome(Failure.of(new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "The batch must wait for shard %s, which takes no writes just now."
-                        .formatted(Words.ranges(stalled.stream().boxed().toList())))));
+                        .formatted(Words.ranges(shards.stream().boxed().toList())))));
     }
 
     private void findStalled() {
         long since = context.loop().nowMicros() - STALL_MICROS;
         stalled = forwarder.waitingSince(since);
         stalled.or(introductions.pendingSince(since));
+        stalled.or(reserver.silent());
+    }
+
+    private void onReserved(int target) {
+        if (stalled.get(target)) {
+            findStalled();
+        }
+        advance();
     }
 
     private void onIntroduced() {
@@ -481,11 +469,19 @@ final class Intake {
         advance();
     }
 
-    private boolean isRoundDue() {
-        boolean hasRoom = open.stream().anyMatch(this::isSettled)
+    private boolean hasRoom() {
+        return open.stream().anyMatch(this::isSettled)
                 ? open.stream().allMatch(this::isSettled)
                 : open.size() < OPEN_ROUNDS;
-        return !committing && bars.isEmpty() && hasRoom && isReady(waiting.peek()) && !hasLoss();
+    }
+
+    private boolean isPlanDue() {
+        return reserver.plan() == null && hasRoom() && isReady(waiting.peek()) && !hasLoss();
+    }
+
+    private boolean isRoundDue() {
+        Reserver.Plan plan = reserver.plan();
+        return plan != null && plan.awaitsOnly(stalled) && !committing && hasRoom() && !hasLoss();
     }
 
     private boolean isReady(@Nullable Submission submission) {
@@ -494,14 +490,54 @@ final class Intake {
         return submission != null && submission.shards.stream().noneMatch(awaited::intersects);
     }
 
+    /** Asks the shards to reserve the keys of the next round, perhaps while the last is still being committed. */
+    private void planRound() {
+        refuseLate();
+        if (!isPlanDue()) {
+            return;
+        }
+        Reserver.Plan plan = reserver.new Plan(Math.max(Math.max(head.number, proposedNumber) + 1, FIRST_NUMBER));
+        long bytes = 0;
+        for (Submission submission : waiting) {
+            bytes += submission.bytes;
+            if (!isReady(submission) || bytes > ROUND_BYTES) {
+                break;
+            }
+            planned.add(submission);
+            for (int i = 0; i < submission.batches.size(); i++) {
+                if (submission.outcomes.get(i).refusal() == null
+                        && !submission.shards.get(i).intersects(stalled)) {
+                    plan(submission, i, plan);
+                }
+            }
+        }
+        reserver.begin(plan);
+        advance();
+    }
+
+    private void plan(Submission submission, int index, Reserver.Plan into) {
+        ProducerBatch batch = submission.batches.get(index);
+        try {
+            into.add(batch, Splitter.feedOf(batch, context.catalog()).tables().get(0));
+        } catch (BraidException refusal) {
+            submission.outcomes.set(index, new Outcome(Failure.of(refusal)));
+        }
+    }
+
+    private void endPlan(BitSet withParts) {
+        planned.clear();
+        reserver.end(withParts);
+    }
+
     private void commitRound() {
         refuseLate();
-        if (!isRoundDue()) {
+        Reserver.Plan plan = reserver.plan();
+        if (plan == null || !isRoundDue()) {
             return;
         }
         List<Put> puts = new ArrayList<>();
         long room = STORED_BYTES - setAside(puts);
-        long number = Math.max(head.number + 1, FIRST_NUMBER);
+        long number = plan.number;
         Splitter splitter = new Splitter(
                 context.catalog(),
                 Batch.permanentSession(shard.id()),
@@ -510,11 +546,11 @@ final class Intake {
                 Math.min(waitingBytes, ROUND_BYTES));
         List<Submission> submissions = new ArrayList<>();
         long bytes = 0;
-        while (isReady(waiting.peek()) && bytes + waiting.element().bytes <= ROUND_BYTES) {
+        while (!waiting.isEmpty() && planned.contains(waiting.element())) {
             Submission submission = waiting.remove();
             for (int i = 0; i < submission.batches.size(); i++) {
                 if (submission.outcomes.get(i).refusal() == null) {
-                    submission.outcomes.set(i, admit(submission, i, splitter, room));
+                    submission.outcomes.set(i, admit(submission, i, plan, splitter, room));
                 }
             }
             submissions.add(submission);
@@ -528,16 +564,13 @@ final class Intake {
                         .map(part -> withRecoveries(part, head.recoveries))
                         .toList(),
                 shard.nextStamp() - 1,
-                splitter.origins());
+                splitter.origins(),
+                plan.id);
+        endPlan(round.shards());
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
-        long madeAt = context.loop().nowMicros();
-        commit(
-                puts,
-                round.lastNumber(),
-                head.recoveries,
-                submissions,
-                () -> forward(List.of(round), submissions, madeAt));
+        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(List.of(round), submissions));
+        advance();
     }
 
     /** Adds the puts that leave only their unsaved parts of the rounds that are set aside, and returns the bytes of those. */
@@ -594,18 +627,22 @@ final class Intake {
         }
     }
 
-    private Outcome admit(Submission submission, int index, Splitter splitter, long room) {
+    private Outcome admit(Submission submission, int index, Reserver.Plan plan, Splitter splitter, long room) {
         ProducerBatch batch = submission.batches.get(index);
         BitSet shards = submission.shards.get(index);
-        if (!stalled.isEmpty()
-                && (shards.intersects(stalled) || isHeldUp(batch) || splitter.weight() + batch.weight() > room)) {
+        BitSet unreserved = plan.lacking(batch, shards);
+        if (!unreserved.isEmpty()
+                || (!stalled.isEmpty()
+                        && (shards.intersects(stalled)
+                                || isHeldUp(batch)
+                                || splitter.weight() + batch.weight() > room))) {
             producers.onHeldUp(batch);
-            return heldUp();
+            return heldUp(unreserved.isEmpty() ? stalled : unreserved);
         }
         try {
             splitter.requireTable(batch);
             if (producers.accept(batch, uptime())) {
-                splitter.add(batch, shards, producers.printOfAccepted(batch));
+                splitter.add(batch, shards);
             } else {
                 submission.repeats.set(index);
             }
@@ -634,6 +671,7 @@ final class Intake {
         puts.add(new Put(HEAD, headStamp, Records.encode(Head.class, next)));
         finished.forEach(round -> puts.add(new Put(round.key(), Put.ANY, null)));
         finished.clear();
+        proposedNumber = lastNumber;
         committing = true;
         Futures.whenDone(
                 context.loop(),
@@ -648,13 +686,13 @@ final class Intake {
                 refusal -> startOver(submissions, refusal));
     }
 
-    private void forward(List<Round> rounds, List<Submission> submissions, long madeAt) {
+    private void forward(List<Round> rounds, List<Submission> submissions) {
         rounds.forEach(round -> open.add(new OpenRound(round, submissions)));
         if (closed) {
             close();
         } else {
             forwarder.add(
-                    rounds.stream().flatMap(round -> round.batches().stream()).toList(), madeAt);
+                    rounds.stream().flatMap(round -> round.batches().stream()).toList());
         }
     }
 
@@ -676,7 +714,7 @@ final class Intake {
         refused.addAll(waiting);
         forwarder.close();
         stalled.clear();
-        bars.clear();
+        endPlan(new BitSet());
         open.clear();
         finished.clear();
         waiting.clear();

@@ -258,32 +258,6 @@ final class ProducerSequences {
         return true;
     }
 
-    /** Returns by what its producer's mark knows a batch that has just been accepted. */
-    long printOfAccepted(ProducerBatch batch) {
-        long[] recent = requireNonNull(changed.get(keyOf(batch))).recent;
-        return recent[recent.length - 1];
-    }
-
-    /** Has a producer's mark expect an unsaved batch again. Returns false if anything has been judged by it since. */
-    boolean forget(Round.Origin batch) {
-        String key = keyOf(batch.table(), batch.stream(), batch.producer());
-        Register stored = shard.registers().get(key);
-        if (stored == null || stored.stamp() <= lastLoss()) {
-            return false; // To store the mark anew would hide the loss from its producer.
-        }
-        Mark mark = requireNonNull(find(key));
-        int last = mark.recent.length - 1;
-        boolean isOrdinary = mark.fences == 0 && mark.reuses == 0 && mark.storedUnanswered == null && mark.skipped == 0;
-        if (!isOrdinary || mark.epoch != batch.epoch() || last < 0 || mark.recent[last] != batch.print()) {
-            return false;
-        }
-        int sequence = (int) (batch.print() >>> 32);
-        RecordFingerprints traces = mark.traces().withoutLast();
-        long[] recent = Arrays.copyOf(mark.recent, last);
-        put(key, new Mark(mark.producer, mark.epoch, sequence, recent, mark.usedAt, 0, traces, Doubt.NONE));
-        return true;
-    }
-
     /** Notes a batch that cannot be taken yet, so that the next is not given up for lack of it. */
     void onHeldUp(ProducerBatch batch) {
         gaps.close(keyOf(batch));

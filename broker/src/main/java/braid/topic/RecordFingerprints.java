@@ -130,11 +130,6 @@ record RecordFingerprints(
                 null);
     }
 
-    /** Ends the trace of the last batch, which was not saved after all. */
-    RecordFingerprints withoutLast() {
-        return earlier.length + own.length == 0 ? this : without(earlier.length + own.length - 1);
-    }
-
     /** Traces a batch that is refused because it may be saved without a trace. */
     RecordFingerprints withRefused(ProducerBatch batch, long now) {
         RecordFingerprints traced = with(batch, now);

@@ -18,32 +18,22 @@ import java.util.Locale;
  * @param number below those of its batches, and above those of earlier rounds
  * @param madeAfter the stamp that the shard had closed by then
  * @param origins whose changes the batches hold; none in a round of an earlier release
+ * @param reservation the id of its {@link Reservation}s; 0 in a round of an earlier release
  */
-record Round(long number, List<Batch> batches, long madeAfter, List<Origin> origins) {
+record Round(long number, List<Batch> batches, long madeAfter, List<Origin> origins, long reservation) {
     static final String KEYS = "intake/round/";
 
-    /**
-     * A producer's batch, and the shards that its changes go to.
-     *
-     * @param bytes how many it has in the parts for each of those; none if it must be finished however late
-     * @param print by which its producer's mark knows it
-     */
-    record Origin(long producer, int table, int stream, int[] shards, int[] bytes, int epoch, long print) {
-        static Origin of(ProducerBatch batch, int[] shards, int[] bytes, long print) {
-            return new Origin(batch.producer(), batch.table(), batch.stream(), shards, bytes, batch.epoch(), print);
-        }
+    /** More than a round can have of parts that are full, and so are followed by another for their shard. */
+    private static final int FULL_PARTS = 16;
 
-        Origin toBeFinished() {
-            return new Origin(producer, table, stream, shards, new int[0], epoch, print);
-        }
-
-        boolean mayBeWithdrawnFrom(BitSet unsaved) {
-            return bytes.length > 0 && Arrays.stream(shards).allMatch(unsaved::get);
-        }
-
-        int bytesIn(int shard) {
-            int place = Arrays.binarySearch(shards, shard);
-            return place >= 0 && bytes.length > 0 ? bytes[place] : 0;
+    /** A producer's partition, and the shards that its changes go to. */
+    record Origin(long producer, int table, int stream, int[] shards) {
+        static Origin of(ProducerBatch batch, BitSet shards) {
+            return new Origin(
+                    batch.producer(),
+                    batch.table(),
+                    batch.stream(),
+                    shards.stream().toArray());
         }
 
         boolean sent(ProducerBatch batch) {
@@ -57,6 +47,11 @@ record Round(long number, List<Batch> batches, long madeAfter, List<Origin> orig
 
     static Round in(Register register) {
         return Records.decode(Round.class, requireNonNull(register.value()));
+    }
+
+    /** A shard that has saved a part with this number, or a higher one, has all its parts of a round. */
+    static long leastLastPart(long round) {
+        return round + FULL_PARTS;
     }
 
     String key() {
@@ -87,7 +82,8 @@ record Round(long number, List<Batch> batches, long madeAfter, List<Origin> orig
                 number,
                 batches.stream().filter(part -> shards.get(part.shard())).toList(),
                 madeAfter,
-                origins.stream().filter(origin -> origin.uses(shards)).toList());
+                origins.stream().filter(origin -> origin.uses(shards)).toList(),
+                reservation);
     }
 
     /** Returns whether it may have changes of a batch's producer and partition for some of its shards. */

@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Invariants;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
@@ -15,7 +16,6 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -29,13 +29,10 @@ final class Splitter {
 
     private final Catalog catalog;
     private final long session;
+    private final long leastLastPart;
     private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
     private final @Nullable ByteWriter[] open;
-
-    /** By shard, the bytes of the batch in hand. */
-    private final int[] added;
-
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Origin> origins = new ArrayList<>();
@@ -45,12 +42,12 @@ final class Splitter {
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
     Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
         this.open = new ByteWriter[catalog.shards()];
-        this.added = new int[open.length];
         // A leader may be without a catalog for a moment. It then knows no shard, and refuses every batch.
         this.partBytes = (int) (bytes / Math.max(1, open.length) * 3 / 2);
         this.catalog = catalog;
         this.session = session;
         this.lastNumber = lastNumber;
+        this.leastLastPart = Round.leastLastPart(lastNumber);
         this.acknowledged = acknowledged;
     }
 
@@ -87,10 +84,9 @@ final class Splitter {
         tableOf(batch, catalog);
     }
 
-    void add(ProducerBatch batch, BitSet shards, long print) {
+    void add(ProducerBatch batch, BitSet shards) {
         Table table = tableOf(batch, catalog);
-        int[] targets = shards.stream().toArray();
-        Arrays.stream(targets).forEach(shard -> added[shard] = 0);
+        origins.add(Origin.of(batch, shards));
         weight += batch.weight();
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
             int start = in.position();
@@ -104,16 +100,9 @@ final class Splitter {
                 out = new ByteWriter(partBytes + PARTITION_ID_BYTES + length);
                 open[shard] = out;
             }
-            int before = out.size();
             out.writeVarint(PartitionIds.of(table.id(), partition));
             out.writeRaw(in.array(), start, length);
-            added[shard] += out.size() - before;
         }
-        origins.add(Origin.of(
-                batch,
-                targets,
-                Arrays.stream(targets).map(shard -> added[shard]).toArray(),
-                print));
     }
 
     long weight() {
@@ -126,6 +115,8 @@ final class Splitter {
 
     /** Returns the batches, with rising numbers. */
     List<Batch> finish() {
+        Invariants.check(lastNumber < leastLastPart, "A round has too many parts", lastNumber, leastLastPart);
+        lastNumber = leastLastPart - 1;
         IntStream.range(0, open.length).forEach(this::end);
         return batches;
     }

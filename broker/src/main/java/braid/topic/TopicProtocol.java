@@ -20,7 +20,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673, 842 and 873. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 676, 842 and 873. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -60,6 +60,16 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     @Tag(673)
     public record NotePartitioner(int shard, long table, Partitioner partitioner, long standingMillis, long client)
             implements ToShard<PartitionerInUse> {}
+
+    @Tag(674)
+    public record Reserve(int shard, Reservation reservation) implements ToShard<Stamped> {}
+
+    /** Asks the intake in a shard whether a part can still come for a reservation in another. */
+    @Tag(675)
+    public record CheckReservation(int shard, int target, long id) implements ToShard<ReservationState> {}
+
+    @Tag(676)
+    public record ReservationState(boolean isNeeded) implements Message {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)

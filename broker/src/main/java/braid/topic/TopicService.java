@@ -21,15 +21,19 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.proxy.Proxy;
 import braid.shard.MarkedWrites;
-import braid.shard.OwedParts;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
+import braid.topic.TopicProtocol.CheckReservation;
 import braid.topic.TopicProtocol.FindTimestamp;
 import braid.topic.TopicProtocol.GetBroker;
 import braid.topic.TopicProtocol.PeekShard;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.topic.TopicProtocol.ReadRoom;
+import braid.topic.TopicProtocol.Reserve;
 import braid.topic.TopicProtocol.Submit;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +45,12 @@ public final class TopicService implements Shards.Observer {
 
     private final NodeContext context;
     private final Proxy proxy;
-    private final OwedParts owedParts;
     private final NewProducers newProducers;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
+    private final Map<Integer, Reservations> reservations = new TreeMap<>();
     private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
-    private TopicService(NodeContext context, Proxy proxy, OwedParts owedParts) {
-        this.owedParts = owedParts;
+    private TopicService(NodeContext context, Proxy proxy) {
         this.context = context;
         this.proxy = proxy;
         this.newProducers = new NewProducers(context);
@@ -55,7 +58,7 @@ public final class TopicService implements Shards.Observer {
 
     public static void start(
             NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach, Deliveries deliveries) {
-        TopicService topics = new TopicService(context, proxy, OwedParts.of(shards));
+        TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
         shards.serve(
                 Submit.class,
@@ -70,6 +73,9 @@ public final class TopicService implements Shards.Observer {
                                 present -> topics.intakeOf(shards.led(read.shard()))
                                         .backlogFor(read.target(), read.recoveries()),
                                 context.loop()));
+        shards.serve(Reserve.class, (shard, reserve) -> topics.reserve(shards, shard, reserve.reservation()));
+        shards.serve(
+                CheckReservation.class, (shard, check) -> topics.intakeOf(shard).check(check));
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);
         ChangedEnds.serve(context, shards);
@@ -114,12 +120,36 @@ public final class TopicService implements Shards.Observer {
         if (earlierPinned != null) {
             earlierPinned.close();
         }
+        Reservations outdated = reservations.remove(shard.id());
+        if (outdated != null) {
+            outdated.close();
+        }
         if (leading) {
-            ColdStart.catchUp(context, shard, owedParts);
+            ColdStart.catchUp(context, shard, reservationsOf(shard));
         }
         if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);
         }
+    }
+
+    @Override
+    public void onRegisters(Shard shard, List<Register> changed) {
+        Reservations ofShard = reservations.get(shard.id());
+        if (ofShard != null) {
+            ofShard.onRegisters(changed);
+        }
+    }
+
+    private CompletableFuture<Stamped> reserve(Shards shards, Shard shard, Reservation reservation) {
+        BraidException full = shards.lackOfRoom(shard);
+        if (full != null) {
+            throw full;
+        }
+        return reservationsOf(shard).add(reservation).thenApply(Stamped::new);
+    }
+
+    private Reservations reservationsOf(Shard shard) {
+        return reservations.computeIfAbsent(shard.id(), id -> new Reservations(context, shard));
     }
 
     private static Room roomOf(Shards shards, Shard shard) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.model.ChangeFormat;
+import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol;
 import braid.shard.Command.Append;
@@ -21,10 +22,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an idempotent producer's batch that is under way when its intake is lost for a while. */
 final class IntakeOutagesTest extends Story {
@@ -56,32 +59,84 @@ final class IntakeOutagesTest extends Story {
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
     }
 
-    @ExpectedToFail
-    void norDoesOneThatWasSavedInPart() {
+    @Test
+    void noPartOfABatchIsSavedWhileOneOfItsShardsIsCutOff() {
         failInACut(INTAKE, OTHER);
 
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
+        assertThat(valuesIn(INTAKE)).containsExactly("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void theRestOfOneThatWasSavedInPartComesBeforeANewerWrite(int restarts) {
+        cutOnceSavedInPart();
+        List<SimNode> restarted = restarts == 1
+                ? List.of(leaderOf(OTHER))
+                : cluster.votersOf(OTHER).subList(0, restarts);
+        restarted.forEach(node -> node.host.crash());
+        restarted.forEach(SimNode::restart);
+
+        var newer = cluster.operator.writer().put("orders", keyIn(OTHER), "newer");
+        pass(45);
+        network.heal();
+        world.await(newer);
+        awaitHealth();
+        pass(5);
+
         assertThat(valuesIn(INTAKE)).containsExactly("first", "failed");
-        assertThat(valuesIn(OTHER)).containsOnlyOnce("failed");
-        assertThat(valuesIn(OTHER)).as(ExpectedToFail.SYMPTOM).endsWith("newer");
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "failed", "newer");
     }
 
     @Test
-    void oneThatWasSavedInPartIsFinishedThoughItsNeighboursInTheRoundAreWithdrawn() {
-        List<HandProducer> three = Stream.generate(
-                        () -> new HandProducer(cluster, "", leaderOf(INTAKE).id()))
-                .limit(3)
-                .toList();
-        cutTheShardsApart();
-        var before = send(three.get(0), 0, 0, "before it", OTHER, OTHER);
-        var divided = send(three.get(1), 0, 0, "divided", OTHER, INTAKE, OTHER);
-        var behind = send(three.get(2), 0, 0, "behind it", OTHER);
-        pass(10);
-        assertThat(List.of(before, divided, behind)).noneMatch(CompletableFuture::join);
-        network.heal();
-        pass(10);
+    void otherKeysDoNotWaitForIt() {
+        String other = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "other" + i)
+                .filter(key -> orders.partitionOf(Bytes.utf8(key)) == orders.partitionOf(Bytes.utf8(keyIn(OTHER))))
+                .findFirst()
+                .orElseThrow();
+        cutOnceSavedInPart();
 
-        assertThat(valuesIn(INTAKE)).containsExactly("first", "divided");
-        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "divided", "divided");
+        var saved = cluster.operator.writer().put("orders", other, "free");
+        pass(3);
+
+        assertThat(saved).isCompleted();
+        network.heal();
+    }
+
+    @Test
+    void aKeyIsFreedIfItsIntakesLeaderDiesBeforeTheRoundIsCommitted() {
+        pass(2);
+        SimNode leader = leaderOf(INTAKE);
+        var unused = send(0, 2, "never", OTHER);
+        world.runUntil(() -> !reservations().isEmpty());
+        leader.host.crash();
+        pass(1);
+
+        var saved = cluster.operator.writer().put("orders", keyIn(OTHER), "newer");
+        pass(2);
+
+        assertThat(saved).isCompleted();
+        assertThat(reservations()).isEmpty();
+        leader.restart();
+        assertThat(valuesIn(OTHER)).containsExactly("first", "second", "newer");
+    }
+
+    @Test
+    void aBusyProducerWithASlowIntakeDoesNotKeepAKeyToItself() {
+        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(700)));
+        CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
+        for (int batch = 0; batch < 200; batch++) {
+            var unused = cluster.operator.call(new Produce(INTAKE, List.of(firstBatchOf(batch, "busy", OTHER))));
+            if (batch == 100) {
+                saved = cluster.operator.writer().put("orders", keyIn(OTHER), "beside");
+            }
+            world.runFor(100_000);
+        }
+
+        assertThat(saved).isCompleted();
+        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(1)));
+        assertThat(valuesIn(OTHER)).containsSubsequence("busy", "beside", "busy");
     }
 
     @Test
@@ -227,15 +282,22 @@ final class IntakeOutagesTest extends Story {
         assertThat(valuesIn(OTHER)).containsExactly("first", "second", "third");
     }
 
-    /** The round is proposed while the successor catches up with an earlier entry. Its producer does not try again. */
-    private void commitAfterAHandoverIsCalledOff(String value, int... shards) {
+    private ProducerBatch firstBatchOf(long producerId, String value, int... shards) {
         ByteWriter records = new ByteWriter();
         for (int target : shards) {
             ChangeFormat.writeRecord(
                     records, Bytes.utf8(keyIn(target)), 0, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, 1);
         }
-        var batch = new ProducerBatch(orders.id(), 0, 1, 0, 0, shards.length, records.view());
+        return new ProducerBatch(orders.id(), 0, producerId, 0, 0, shards.length, records.view());
+    }
+
+    /** The round is proposed while the successor catches up with an earlier entry. Its producer does not try again. */
+    private void commitAfterAHandoverIsCalledOff(String value, int... shards) {
+        var batch = firstBatchOf(1, value, shards);
         SimNode leader = leaderOf(INTAKE);
+        cluster.votersOf(OTHER).forEach(node -> node.host.disk().setStalled(true));
+        var unused = leader.node().context().leaders().callOnce(new Submit(INTAKE, false, List.of(batch), null, ""));
+        world.runFor(50_000);
         var shard = SimCluster.shardOn(leader, INTAKE);
         cluster.votersOf(INTAKE).stream()
                 .filter(node -> node != leader)
@@ -244,7 +306,7 @@ final class IntakeOutagesTest extends Story {
         world.runFor(2_000);
         handOver(INTAKE);
         world.runFor(18_000);
-        var unused = leader.node().context().leaders().callOnce(new Submit(INTAKE, false, List.of(batch), null, ""));
+        cluster.votersOf(OTHER).forEach(node -> node.host.disk().setStalled(false));
         world.runFor(22_000);
         stallTheIntakesDisks(true);
         world.runUntil(() -> earlier.isDone() && !shard.replica().isLeader());
@@ -289,6 +351,27 @@ final class IntakeOutagesTest extends Story {
     private void failInACut(int... shards) {
         cutTheShardsApart();
         giveUpAndWriteAnew(send(0, 2, "failed", shards), network::heal);
+    }
+
+    private List<Register> reservations() {
+        return SimCluster.shardOn(leaderOf(OTHER), OTHER).registers().under("intake/reserved/");
+    }
+
+    private void cutOnceSavedInPart() {
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write)
+                    || cluster.votersOf(OTHER).stream().noneMatch(node -> to.equals(node.name()))) {
+                wire.accept(envelope, 0);
+            }
+        });
+        var acknowledged = send(0, 2, "failed", INTAKE, OTHER);
+        world.runFor(200_000);
+        cutTheShardsApart();
+        network.intercept(null);
+        pass(10);
+        assertThat(acknowledged.getNow(false)).isFalse();
+        producer.client.close();
+        pass(2);
     }
 
     private void cutTheShardsApart() {

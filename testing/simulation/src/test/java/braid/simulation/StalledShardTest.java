@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.WriteProtocol;
 import braid.simulation.check.Write;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -58,7 +59,16 @@ final class StalledShardTest extends Story {
     void batchThatFollowsAnUnsavedOneIsNotAcknowledgedEvenByTheIntakesNextLeader() {
         start();
         assertThat(produce(batch(1, 0, "first", STALLED))).containsExactly(SAVED);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write parts)
+                    || parts.batches().stream().noneMatch(part -> part.shard() == STALLED)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        var unused = cluster.operator.call(new Produce(HEALTHY, List.of(batch(1, 1, "second", HEALTHY, STALLED))));
+        world.runFor(200_000);
         stall();
+        network.intercept(null);
         assertThat(produce(batch(1, 1, "second", HEALTHY, STALLED), batch(2, 0, "free", HEALTHY)))
                 .containsExactly(HELD_UP, SAVED);
         assertThat(produce(batch(1, 3, "third", HEALTHY))).containsExactly(HELD_UP);

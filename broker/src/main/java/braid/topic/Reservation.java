@@ -1,0 +1,52 @@
+package braid.topic;
+
+import braid.model.ChangeFormat;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Registers.Put;
+import braid.wire.Records;
+import java.util.Arrays;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+
+/**
+ * Tells a shard which of its keys an intake's next round may write. It is a register there before the round is committed.
+ *
+ * @param round the round's number, which is used again if the round is given up
+ * @param id is not
+ * @param keys their hashes, in rising order
+ */
+public record Reservation(int intake, long round, long id, long[] keys) {
+    static final String KEYS = "intake/reserved/";
+
+    private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+    private static final int HASH_BITS = 48;
+
+    /** A partition's records without a key count as one key. */
+    static long hashOf(long partition, ChangeFormat change) {
+        return HASH.hash(change.array(), change.keyOffset(), change.keyLength(), partition) >>> (Long.SIZE - HASH_BITS);
+    }
+
+    boolean has(long hash) {
+        return Arrays.binarySearch(keys, hash) >= 0;
+    }
+
+    boolean isOfSession(Batch batch) {
+        return batch.session() == Batch.permanentSession(intake);
+    }
+
+    boolean precedes(Reservation other) {
+        return intake == other.intake && round < other.round;
+    }
+
+    Put toPut() {
+        return new Put(key(), Put.KEEP_FIRST, Records.encode(Reservation.class, this));
+    }
+
+    Put toRemoval() {
+        return new Put(key(), Put.ANY, null);
+    }
+
+    private String key() {
+        return KEYS + intake + "/" + Long.toUnsignedString(id, Character.MAX_RADIX);
+    }
+}
