@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.merge.OpeningPacer;
 import braid.merge.PageSource;
@@ -36,13 +37,9 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
-    /** For pages that somebody has taken. */
-    private static final int RINGS_PART_OF_HEAP = 10;
 
-    /** For what has been fetched ahead by all flows whose subscribers can take nothing just now. */
-    private static final int WAITING_PART_OF_HEAP = 8;
 
-    /** That is checked at each sweep, and sooner if this part of the heap has come in pages. */
+    /** What flows hold is checked at each sweep, and sooner if this part of the heap has come in pages. */
     private static final int UNCHECKED_PART_OF_HEAP = 64;
 
     /** Readers that come in a crowd wait this long for the rest of it, so that the hindmost is known. */
@@ -197,7 +194,7 @@ final class Flows {
     }
 
     private long ringBudget() {
-        return Math.min(context.config().tuning().ringBytes(), context.host().heapBytes() / RINGS_PART_OF_HEAP);
+        return Math.min(context.config().tuning().ringBytes(), HeapShare.RINGS.of(context.host()));
     }
 
     private List<Flow> unattended() {
@@ -315,7 +312,7 @@ final class Flows {
                 .filter(flow -> flow.hasSubscribers() && flow.isStalledSince(now))
                 .sorted(Comparator.comparingLong(Flow::takenAt).reversed())
                 .toList();
-        long room = context.host().heapBytes() / WAITING_PART_OF_HEAP;
+        long room = HeapShare.WAITING_FLOWS.of(context.host());
         for (Flow flow : waiting) {
             if (room > 0) {
                 room -= flow.fetchedBytes();

@@ -40,7 +40,7 @@ final class Coordinators implements Shards.Observer {
         this.ends = new FeedEnds(context.loop(), locate -> context.peers().call(context.self(), locate));
         this.judge = new LossJudge(context.catalog(), context.leaders());
         this.room = new GroupRoom(context, shards);
-        this.decoded = new DecodedGroups(context.host().heapBytes());
+        this.decoded = new DecodedGroups(context.host());
     }
 
     void start() {

@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import braid.shard.Registers.Register;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -8,16 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups that this node has used last. Decoded, a group takes several times the room of its register. */
 final class DecodedGroups {
-    private static final int PART_OF_HEAP = 32;
 
     private record Decoded(Register register, GroupRecord group, long weight) {}
 
     private final Map<String, Decoded> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
-    private final long mostWeight;
+    private final Heap heap;
     private long weight;
 
-    DecodedGroups(long heapBytes) {
-        this.mostWeight = heapBytes / PART_OF_HEAP;
+    DecodedGroups(Heap heap) {
+        this.heap = heap;
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the values would cost too much, and a miss does no harm.
@@ -36,7 +37,7 @@ final class DecodedGroups {
         leastRecentFirst.put(register.key(), fresh);
         weight += fresh.weight - (known == null ? 0 : known.weight);
         Iterator<Decoded> oldest = leastRecentFirst.values().iterator();
-        while (weight > mostWeight && leastRecentFirst.size() > 1) {
+        while (weight > HeapShare.DECODED_GROUPS.of(heap) && leastRecentFirst.size() > 1) {
             weight -= oldest.next().weight;
             oldest.remove();
         }

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.host.HeapShare;
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -28,8 +29,6 @@ final class GroupRoom implements Shards.Observer {
     /** Groups that exist get a little more, since one of Kafka clients is made empty and then grows. */
     private static final int PART_OF_HEAP_FOR_GROWTH = 10;
 
-    /** A group that cannot follow its feed's resize stands still, so that gets as much as a node can bear. */
-    private static final int PART_OF_HEAP_FOR_STREAMS = 3;
 
     /** Slight growth has an end too, where the groups' stored bytes come to this. */
     private static final int PART_OF_HEAP_FOR_BYTES = 8;
@@ -180,7 +179,7 @@ final class GroupRoom implements Shards.Observer {
     private boolean mayGrowTo(Weight total, boolean gainsStreams, boolean hasSeats) {
         long heap = context.host().heapBytes();
         if (gainsStreams) {
-            return total.all <= heap / PART_OF_HEAP_FOR_STREAMS;
+            return total.all <= HeapShare.GROUPS.of(context.host()); // Or the group would stand still.
         }
         return (hasSeats ? total.all : total.all - total.seated) <= heap / PART_OF_HEAP_FOR_GROWTH;
     }

@@ -53,7 +53,7 @@ public final class GroupRouter {
     private GroupRouter(NodeContext context, Function<Link, @Nullable Token> tokens) {
         this.tokens = tokens;
         this.context = context;
-        this.measurings = new StatusBudget(context.loop(), context.host().heapBytes());
+        this.measurings = new StatusBudget(context.loop(), context.host());
     }
 
     /** Starts; {@code tokens} gives the caller of each request, as {@link Forward} has it. */

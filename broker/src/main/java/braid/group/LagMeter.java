@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.host.HeapShare;
 import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -309,7 +310,7 @@ final class LagMeter {
         CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally()
                 ? lastClearStamp(clear, clear + PRECISION, now(), unprocessed)
                 : known;
-        if (oldestAfter.size() < context.host().heapBytes() / LostCheckpoints.HEAP_BYTES_AN_ANSWER) {
+        if (oldestAfter.size() < HeapShare.OLDEST_CHANGES.of(context.host()) / LostCheckpoints.ANSWER_BYTES) {
             oldestAfter.put(place, oldest);
         }
         return oldest;

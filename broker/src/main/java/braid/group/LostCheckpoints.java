@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -31,7 +32,7 @@ final class LostCheckpoints {
     static final Lag MARK = new Lag(0, 0, "Its checkpoint lies in what a forced recovery or a restore has given up.");
 
     /** An answer takes a few hundred bytes, and all groups together can have millions of streams. */
-    static final int HEAP_BYTES_AN_ANSWER = 16 << 10;
+    static final int ANSWER_BYTES = 256;
 
     private record Partition(long feedIdentity, int stream) {}
 
@@ -60,7 +61,7 @@ final class LostCheckpoints {
         this.judge = previous != null ? previous.judge : new LossJudge(catalog, context.leaders());
         this.recoveries = catalog.recoveries().size();
         LostCheckpoints last = previous != null && previous.recoveries == recoveries ? previous : null;
-        long most = context.host().heapBytes() / HEAP_BYTES_AN_ANSWER;
+        long most = HeapShare.VERDICTS_ON_CHECKPOINTS.of(context.host()) / ANSWER_BYTES;
         this.unsafe = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.unsafe.now, most);
         this.numberings = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.numberings.now, most);
     }

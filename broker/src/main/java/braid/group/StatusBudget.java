@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -16,8 +18,9 @@ import java.util.function.Supplier;
  * finds no room waits, and is refused if none comes, before it has had any effect. Those of a flood come last.
  */
 final class StatusBudget {
-    /** A stream takes a few KiB while it is measured. The collector keeps up only if that is a small part of the heap. */
-    private static final int HEAP_BYTES_A_STREAM = 16 << 10;
+
+    /** What a stream takes while it is measured. */
+    private static final int STREAM_BYTES = 4 << 10;
 
     private static final int MOST_STREAMS = 32_768;
     private static final int MOST_WAITING = 4_096;
@@ -25,15 +28,15 @@ final class StatusBudget {
     private static final int RETRY_MILLIS = 500;
 
     private final Loop loop;
-    private final long mostStreams;
+    private final Heap heap;
     private final ArrayDeque<CompletableFuture<Void>> single = new ArrayDeque<>();
     private final ArrayDeque<CompletableFuture<Void>> flooding = new ArrayDeque<>();
     private long streams;
     private boolean admitting;
 
-    StatusBudget(Loop loop, long heapBytes) {
+    StatusBudget(Loop loop, Heap heap) {
         this.loop = loop;
-        this.mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, heapBytes / HEAP_BYTES_A_STREAM));
+        this.heap = heap;
     }
 
     /** Asks for a status once there is room, and has it measured. */
@@ -82,6 +85,7 @@ final class StatusBudget {
             return;
         }
         admitting = true;
+        long mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, HeapShare.LAG_FOR_REQUESTS.of(heap) / STREAM_BYTES));
         while (!(single.isEmpty() && flooding.isEmpty()) && streams + Limits.STREAMS <= mostStreams) {
             CompletableFuture<Void> next = (single.isEmpty() ? flooding : single).remove();
             streams += Limits.STREAMS;

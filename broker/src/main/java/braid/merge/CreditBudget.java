@@ -1,11 +1,12 @@
 package braid.merge;
 
+import java.util.function.LongSupplier;
 /**
  * The memory against which a node's mergers give their shards credit. One that finds no room has next to none,
  * and gets more when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.
  */
 final class CreditBudget {
-    private final long limit;
+    private final LongSupplier limit;
     private long claimedByAll;
 
     /** What one merger may come to hold. */
@@ -19,7 +20,8 @@ final class CreditBudget {
          * merger would never fit.
          */
         boolean tryFor(long bytes, boolean modest) {
-            if (claimedByAll >= (modest ? limit : limit / 4 * 3)) {
+            long most = limit.getAsLong();
+            if (claimedByAll >= (modest ? most : most / 4 * 3)) {
                 return false;
             }
             granted = bytes;
@@ -54,7 +56,7 @@ final class CreditBudget {
         }
     }
 
-    CreditBudget(long limit) {
+    CreditBudget(LongSupplier limit) {
         this.limit = limit;
     }
 

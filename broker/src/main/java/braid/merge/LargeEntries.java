@@ -1,5 +1,6 @@
 package braid.merge;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Set;
 final class LargeEntries {
     private record Held(long stamp, int bytes, boolean ahead) {}
 
-    private final long limit;
+    private final LongSupplier limit;
     private final Set<Account> waiting = new LinkedHashSet<>();
     private long aheadBytes;
     private long neededBytes;
@@ -43,7 +44,7 @@ final class LargeEntries {
             for (ShardSubscription subscription : subscriptions) {
                 int bytes = subscription.through() < last ? subscription.heldBack() : 0;
                 boolean ahead = subscription.through() > merged;
-                if (bytes > 0 && (!ahead || aheadBytes + bytes <= limit / 2)) {
+                if (bytes > 0 && (!ahead || aheadBytes + bytes <= limit.getAsLong() / 2)) {
                     Held entry = new Held(subscription.through() + 1, bytes, ahead);
                     held.add(entry);
                     count(entry, bytes);
@@ -72,7 +73,7 @@ final class LargeEntries {
         private boolean hasTurn(long stamp, long bytes) {
             return neededBytes == 0
                     || held.stream().anyMatch(entry -> entry.stamp == stamp && !entry.ahead)
-                    || (neededBytes + bytes <= limit / 2
+                    || (neededBytes + bytes <= limit.getAsLong() / 2
                             && (waiting.isEmpty() || waiting.iterator().next() == this));
         }
 
@@ -83,7 +84,7 @@ final class LargeEntries {
         }
     }
 
-    LargeEntries(long limit) {
+    LargeEntries(LongSupplier limit) {
         this.limit = limit;
     }
 

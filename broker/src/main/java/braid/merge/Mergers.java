@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.host.HeapShare;
 import braid.catalog.HandOffIndexes;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -16,8 +17,6 @@ import java.util.Set;
 
 /** The mergers that run on this node. */
 public final class Mergers {
-    private static final int CLAIMED_PART_OF_HEAP = 6;
-    private static final int HELD_PART_OF_HEAP = 5;
     private static final int UNCHECKED_PART_OF_HEAP = 64;
 
     final NodeContext context;
@@ -36,8 +35,8 @@ public final class Mergers {
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
-        this.largeEntries = new LargeEntries(context.host().heapBytes() / 16);
-        this.readAhead = new CreditBudget(context.host().heapBytes() / CLAIMED_PART_OF_HEAP);
+        this.largeEntries = new LargeEntries(() -> HeapShare.LARGE_ENTRIES.of(context.host()));
+        this.readAhead = new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.
         context.dispatcher()
                 .on(
                         News.class,
@@ -85,7 +84,7 @@ public final class Mergers {
 
     /** Quiet mergers may all use their credit at once. The readers of those that are ended come back to ones with little. */
     private void shed() {
-        long room = context.host().heapBytes() / HELD_PART_OF_HEAP;
+        long room = HeapShare.MERGERS.of(context.host());
         if (readAhead.claimed() <= room) {
             return;
         }

@@ -1,5 +1,7 @@
 package braid.peer;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
@@ -30,7 +32,7 @@ public final class OutgoingSubscriptions {
      * A subscription of its own view takes over 4 KiB with its flows and its merger, for good. The collector keeps up only
      * while such things take a small part of the heap.
      */
-    private static final int HEAP_BYTES_FOR_ONE = 32 << 10;
+    private static final int BYTES_OF_ONE = 4 << 10;
 
     /** A link's outgoing subscriptions, and those of them that have found it full, in the order of their turns. */
     private record OfLink(
@@ -42,9 +44,9 @@ public final class OutgoingSubscriptions {
     private final Tenants tenants;
     private final FairShare ofClients;
 
-    public OutgoingSubscriptions(Dispatcher dispatcher, Tenants tenants, long heapBytes) {
+    public OutgoingSubscriptions(Dispatcher dispatcher, Tenants tenants, Heap heap) {
         this.tenants = tenants;
-        this.ofClients = new FairShare(heapBytes / HEAP_BYTES_FOR_ONE);
+        this.ofClients = new FairShare(HeapShare.SUBSCRIPTIONS.of(heap) / BYTES_OF_ONE);
         tenants.watch(Resource.SUBSCRIPTIONS, ofClients::holdings);
         dispatcher.on(
                 Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.host.HeapShare;
 import braid.partition.PartitionLogs;
 import braid.shard.Command.Block;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,7 @@ import org.jspecify.annotations.Nullable;
  * each of: the index of its open window, that of the last durable one, and its writers' receipts.
  */
 final class ReplicaRoom {
-    private static final int PART_OF_HEAP = 16;
 
-    /** For the indexes of all the node's windows that are on their way to the disk. */
-    private static final int WAITING_PART_OF_HEAP = 8;
 
     private final Shards shards;
     private final PartitionLogs logs;
@@ -24,7 +22,7 @@ final class ReplicaRoom {
 
     /** Returns the room on this node, which its blocks impose on all replicas while it leads. */
     int kib() {
-        long bytes = heapBytes() / PART_OF_HEAP / Math.max(1, shards.all().size());
+        long bytes = HeapShare.REPLICAS.of(shards.context.host()) / 3 / Math.max(1, shards.all().size());
         return (int) Math.max(1, bytes >> 10);
     }
 
@@ -39,10 +37,6 @@ final class ReplicaRoom {
                 && shards.all().stream()
                                 .mapToLong(shard -> shard.logs().waitingIndexBytes())
                                 .sum()
-                        > heapBytes() / WAITING_PART_OF_HEAP;
-    }
-
-    private long heapBytes() {
-        return shards.context.host().heapBytes();
+                        > HeapShare.WAITING_INDEXES.of(shards.context.host());
     }
 }

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.host.HeapShare;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -45,8 +46,6 @@ public final class Shard implements StateMachine {
 
     private static final int BACKLOG_PART_OF_HEAP = 128;
 
-    /** For the logs that all of a node's replicas have after their checkpoints. */
-    private static final int LOGS_PART_OF_HEAP = 8;
 
     /** The state in a checkpoint. */
     record Saved(
@@ -307,7 +306,7 @@ public final class Shard implements StateMachine {
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
         long most = Math.max(LEAST_BACKLOG_BYTES, context.host().heapBytes() / BACKLOG_PART_OF_HEAP);
-        if (replica.unappliedBytes() + proposer.gatheredBytes() > most) {
+        if (replica.unappliedBytes() + proposer.gatheredBytes() > HeapShare.WRITES_UNDER_WAY.of(context.host(), most)) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
         }
     }
@@ -557,8 +556,7 @@ public final class Shard implements StateMachine {
 
     /** The log since the checkpoint is in memory. Where the heap is short, it is no longer than a checkpoint. */
     private long bytesBetweenCheckpoints() {
-        long share = context.host().heapBytes()
-                / LOGS_PART_OF_HEAP
+        long share = HeapShare.LOGS_AFTER_CHECKPOINTS.of(context.host())
                 / Math.max(1, shards.all().size());
         return Math.min(Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, Math.max(checkpointBytes, share));
     }

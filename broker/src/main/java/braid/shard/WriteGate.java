@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
@@ -123,7 +125,7 @@ final class WriteGate {
     private final Meter meter;
     private final int lightBytes;
     private final long leastWithoutLight;
-    private final long roomBytes;
+    private final Heap heap;
     private final DelayWindow window;
     private final Map<Source, Account> accounts = new LinkedHashMap<>();
     private final List<Account> backlogged = new ArrayList<>();
@@ -142,8 +144,7 @@ final class WriteGate {
     static WriteGate of(NodeContext context) {
         int unit = context.config().tuning().windowBytes();
         Tenants tenants = context.counters().tenants();
-        long room = Math.min(context.host().heapBytes() / 8, (long) MOST_UNITS * Limits.VALUE_BYTES);
-        return new WriteGate(context.loop(), context::tickMicros, unit, room, (source, bytes, heldBack) -> {
+        return new WriteGate(context.loop(), context::tickMicros, unit, context.host(), (source, bytes, heldBack) -> {
             Table table = context.catalog().table(source.table);
             tenants.count(Resource.WRITES, Tenant.table(table == null ? "" : table.name()), bytes, heldBack);
             tenants.count(Resource.WRITES, Tenant.token(source.token), bytes, heldBack);
@@ -154,15 +155,14 @@ final class WriteGate {
      * Makes a gate.
      *
      * @param unitBytes what is always let in, however slowly it comes out
-     * @param roomBytes what may wait
      */
-    WriteGate(Loop loop, LongSupplier tickMicros, int unitBytes, long roomBytes, Meter meter) {
+    WriteGate(Loop loop, LongSupplier tickMicros, int unitBytes, Heap heap, Meter meter) {
         this.loop = loop;
         this.tickMicros = tickMicros;
         this.meter = meter;
         this.lightBytes = unitBytes / LIGHT_DIVISOR;
         this.leastWithoutLight = (long) UNITS_WITHOUT_LIGHT * unitBytes;
-        this.roomBytes = roomBytes;
+        this.heap = heap;
         this.window = new DelayWindow(
                 unitBytes,
                 unitBytes,
@@ -179,7 +179,8 @@ final class WriteGate {
             enter(pass, waiter, false);
             return;
         }
-        if (!FairShare.admits(account.waiting, roomBytes - waiting)) {
+        long room = Math.min(HeapShare.WAITING_WRITES.of(heap), (long) MOST_UNITS * Limits.VALUE_BYTES);
+        if (!FairShare.admits(account.waiting, room - waiting)) {
             account.wasHeldBack = true;
             // Writers that are refused together must not come back together.
             throw new BraidException(
@@ -230,7 +231,7 @@ final class WriteGate {
 
     private boolean hasRoom(Account account) {
         long bytes = isTight() ? window.bytes() : Math.max(window.bytes(), leastWithoutLight);
-        return FairShare.admits(account.underWay, bytes - underWay);
+        return FairShare.admits(account.underWay, Math.min(bytes, HeapShare.WRITES_UNDER_WAY.of(heap)) - underWay);
     }
 
     private boolean isTight() {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -18,8 +19,7 @@ import java.util.function.BooleanSupplier;
  * silent, whose surviving replica may lack the last records. Any thread may use it.
  */
 public final class Deliveries {
-    /** An entry takes about 130 bytes. */
-    private static final long HEAP_BYTES_AN_ENTRY = 8 << 10;
+    private static final long ENTRY_BYTES = 128;
 
     /** A client is served by one of the first nodes in its order. */
     private static final int NODES_ASKED = 8;
@@ -37,7 +37,7 @@ public final class Deliveries {
 
     public Deliveries(NodeContext context) {
         this.context = context;
-        this.capacity = context.host().heapBytes() / HEAP_BYTES_AN_ENTRY;
+        this.capacity = HeapShare.DELIVERIES.of(context.host()) / ENTRY_BYTES;
     }
 
     /** Notes the answer to a fetch, and how to tell that its connection is still open. */

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
@@ -191,7 +192,8 @@ final class Intake {
         if (bytes > ROUND_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + ROUND_BYTES + " bytes.");
         }
-        if (waitingBytes + bytes > Math.max(WAITING_BYTES, context.host().heapBytes() / 32)) {
+        long ample = Math.max(WAITING_BYTES, HeapShare.INTAKE.ampleOf(context.host()));
+        if (waitingBytes + bytes > Math.max(ROUND_BYTES, HeapShare.INTAKE.of(context.host(), ample))) {
             throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
         }
         LeaderTime now = shard.tenure().now();

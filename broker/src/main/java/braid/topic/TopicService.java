@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.host.HeapShare;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -174,7 +175,8 @@ public final class TopicService implements Shards.Observer {
     }
 
     private long roomOfPinnedIntakes() {
-        return Math.max(PINNED_WAITING_BYTES, context.host().heapBytes() / 32)
+        long ample = Math.max(PINNED_WAITING_BYTES, HeapShare.PINNED_INTAKES.ampleOf(context.host()));
+        return Math.max(KafkaProtocol.PRODUCE_BYTES, HeapShare.PINNED_INTAKES.of(context.host(), ample))
                 - pinnedIntakes.values().stream()
                         .mapToLong(PinnedIntake::waitingBytes)
                         .sum();

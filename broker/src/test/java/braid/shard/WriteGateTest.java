@@ -27,7 +27,7 @@ class WriteGateTest {
     private final Loop loop = world.host("node").loop();
     private final Map<Source, Long> written = new HashMap<>();
     private final List<Source> heldBack = new ArrayList<>();
-    private final WriteGate gate = new WriteGate(loop, () -> 2_000, MIB, 64L * MIB, (source, bytes, held) -> {
+    private final WriteGate gate = new WriteGate(loop, () -> 2_000, MIB, () -> 512L * MIB, (source, bytes, held) -> {
         written.merge(source, bytes, Long::sum);
         if (held) {
             heldBack.add(source);

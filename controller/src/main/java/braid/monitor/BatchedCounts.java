@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * stopped would make every shard read its history again and again.
  */
 final class BatchedCounts {
-    /** For the counts that one round hands on. */
-    private static final int PART_OF_HEAP = 64;
 
     /** Besides its bounds: a count names a range of partitions for each table, and a feed can have a thousand tables. */
     private static final int COUNT_BYTES = 160;
@@ -89,7 +88,7 @@ final class BatchedCounts {
     }
 
     private void remember(Count count, Counted counted) {
-        if (settledBytes < context.host().heapBytes() / PART_OF_HEAP && settled.put(count, counted) == null) {
+        if (settledBytes < HeapShare.SETTLED_COUNTS.of(context.host()) && settled.put(count, counted) == null) {
             settledBytes += COUNT_BYTES + (long) Long.BYTES * count.partitions().bounds().length;
         }
     }

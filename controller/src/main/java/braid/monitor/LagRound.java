@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.group.GroupProbe;
@@ -29,7 +30,7 @@ final class LagRound {
     private static final int STREAMS_A_STEP = 256;
 
     /** A stream takes a few KiB while it is measured. */
-    private static final int HEAP_BYTES_A_STREAM = 32 << 10;
+    private static final int STREAM_BYTES = 4 << 10;
 
     private record StreamOf(String feed, int stream) {}
 
@@ -56,7 +57,7 @@ final class LagRound {
                 .mapToLong(feed -> feed.homes().size())
                 .sum();
         this.mostAtOnce =
-                context.host().heapBytes() / HEAP_BYTES_A_STREAM / Math.max(1, Math.min(allStreams, Limits.STREAMS));
+                HeapShare.LAG_FOR_MONITORING.of(context.host()) / STREAM_BYTES / Math.max(1, Math.min(allStreams, Limits.STREAMS));
     }
 
     /** Returns the groups by name. */

@@ -98,7 +98,7 @@ public final class Node {
         Storage storage = new Storage(host, config.tuning().windowsPerFile(), catalog::dates);
         Upkeep upkeep = new Upkeep(context);
         OutgoingSubscriptions outgoingSubscriptions =
-                new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host.heapBytes());
+                new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host);
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);

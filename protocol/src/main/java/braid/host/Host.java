@@ -1,14 +1,15 @@
 package braid.host;
 
 /** Everything outside a node. */
-public interface Host {
+public interface Host extends Heap {
     Loop loop();
 
     Network network();
 
     Disk disk();
 
-    /** Returns how large the heap may grow, from which limits follow. A simulated host has a small node's. */
+    /** A simulated host has a small node's heap. */
+    @Override
     default long heapBytes() {
         return 1L << 30;
     }

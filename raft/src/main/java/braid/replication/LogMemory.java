@@ -1,5 +1,7 @@
 package braid.replication;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import java.util.List;
 
 /**
@@ -7,17 +9,13 @@ import java.util.List;
  * nothing makes all of its shards reach theirs at once.
  */
 final class LogMemory {
-    /** For the log that leaders keep for followers that are behind. */
-    private static final int KEPT_PART_OF_HEAP = 4;
 
-    /** For the log that waits for this node's own checkpoints. */
-    private static final int OVERDUE_PART_OF_HEAP = 8;
 
-    private final long heapBytes;
+    private final Heap heap;
     private boolean backedUp;
 
-    LogMemory(long heapBytes) {
-        this.heapBytes = heapBytes;
+    LogMemory(Heap heap) {
+        this.heap = heap;
     }
 
     /** Returns whether followers here hold back their leaders, because their checkpoints do not get done. */
@@ -32,8 +30,8 @@ final class LogMemory {
             kept += replica.raft().log().bytesBeforeCheckpoint();
             overdue += replica.overdueBytes();
         }
-        backedUp = overdue > heapBytes / OVERDUE_PART_OF_HEAP;
-        long keptLimit = heapBytes / KEPT_PART_OF_HEAP;
+        backedUp = overdue > HeapShare.OVERDUE_LOGS.of(heap);
+        long keptLimit = HeapShare.KEPT_LOGS.of(heap);
         for (HostedReplica replica : replicas) {
             if (kept > keptLimit) {
                 replica.raft().keepAtMost(keptLimit / replicas.size());

@@ -82,7 +82,7 @@ public final class Replicas {
         this.loop = host.loop();
         spareCheckpoints = new SpareCheckpoints(host);
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
-        memory = new LogMemory(host.heapBytes());
+        memory = new LogMemory(host);
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());

@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.host.HeapShare;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
@@ -42,7 +43,7 @@ public final class Archive {
     private final List<History> histories = new ArrayList<>();
     private final Set<Sealer> waitingForRoom = new HashSet<>();
     private final Map<Integer, WatchedWorker> writeLanes = new HashMap<>();
-    private final Map<Integer, WatchedWorker> readLanes = new HashMap<>();
+    private final Map<Integer, ReadLane> readLanes = new HashMap<>();
     private int waitingReads;
     private long editions;
     private int lastSegmentWithDeletions;
@@ -55,7 +56,7 @@ public final class Archive {
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
-            readers.add(new HistoryReader(disk, visits, bytesRead, readAheadBytes / READERS, host.heapBytes()));
+            readers.add(new HistoryReader(disk, visits, bytesRead, () -> HeapShare.HISTORY_READ_AHEAD.of(host, readAheadBytes) / READERS, () -> HeapShare.HISTORY_INDEXES.of(host) / READERS));
         }
     }
 
@@ -99,7 +100,7 @@ public final class Archive {
     }
 
     public boolean areReadsHung() {
-        return readLanes.values().stream().anyMatch(WatchedWorker::isHung);
+        return readLanes.values().stream().anyMatch(ReadLane::isHung);
     }
 
     void setWaitingForRoom(Sealer sealer, boolean waiting) {
@@ -153,7 +154,7 @@ public final class Archive {
         HistoryReader reader = readers.get(lane);
         waitingReads++;
         return readLanes
-                .computeIfAbsent(lane, first -> watched("history-read-" + lane))
+                .computeIfAbsent(lane, first -> new ReadLane(watched("history-read-" + lane), () -> HeapShare.HISTORY_READS.of(host) / READERS))
                 .submit(() -> job.apply(reader))
                 .whenComplete((result, error) -> waitingReads--);
     }

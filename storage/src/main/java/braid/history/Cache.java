@@ -1,5 +1,6 @@
 package braid.history;
 
+import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,11 @@ final class Cache<K, V> {
     private static final int PATIENCE = 4096;
 
     private final LinkedHashMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
-    private final long capacityBytes;
+    private final LongSupplier capacityBytes;
     private long bytes;
     private long lookUps;
 
-    Cache(long capacityBytes) {
+    Cache(LongSupplier capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
@@ -37,7 +38,7 @@ final class Cache<K, V> {
             Slot<V> oldest = oldestFirst.next();
             if (lookUps - oldest.lastLookUp >= PATIENCE) {
                 oldestFirst.remove();
-            } else if (bytes <= capacityBytes) {
+            } else if (bytes <= capacityBytes.getAsLong()) {
                 break;
             }
             bytes -= oldest.bytes;
@@ -55,7 +56,7 @@ final class Cache<K, V> {
 
     /** Returns the size at which the values of all the keys in use, and of one more, would fit. */
     long fairShareBytes() {
-        return capacityBytes / (slots.size() + 1);
+        return capacityBytes.getAsLong() / (slots.size() + 1);
     }
 
     private static final class Slot<V> {

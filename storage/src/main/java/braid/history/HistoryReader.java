@@ -1,5 +1,6 @@
 package braid.history;
 
+import java.util.function.LongSupplier;
 import braid.host.Disk;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -22,8 +23,6 @@ final class HistoryReader {
 
     private static final int INDEX_CACHE_BYTES = 2 << 20;
 
-    /** Headers and summaries grow with the partitions, which only the heap limits. Each of their caches gets this part of it. */
-    private static final int HEAP_SHARE = 64;
 
     private record FileKey(long edition, long start, int openWindows) {}
 
@@ -48,16 +47,17 @@ final class HistoryReader {
     private final LongAdder bytesRead;
     private final Cache<FileKey, Summary> summaries;
     private final Cache<FileKey, EndIndex> headers;
-    private final Cache<RouteKey, Route> routes = new Cache<>(INDEX_CACHE_BYTES);
-    private final Cache<WindowKey, Window> windows = new Cache<>(INDEX_CACHE_BYTES);
+    private final Cache<RouteKey, Route> routes = new Cache<>(() -> INDEX_CACHE_BYTES);
+    private final Cache<WindowKey, Window> windows = new Cache<>(() -> INDEX_CACHE_BYTES);
     private final Cache<ReaderKey, ReadAhead> readAheads;
 
-    HistoryReader(Disk disk, Visits visits, LongAdder bytesRead, long readAheadBytes, long heapBytes) {
+    /** Headers and summaries grow with the partitions, which only the heap limits. They share {@code indexBytes}. */
+    HistoryReader(Disk disk, Visits visits, LongAdder bytesRead, LongSupplier readAheadBytes, LongSupplier indexBytes) {
         this.disk = disk;
         this.visits = visits;
         this.bytesRead = bytesRead;
-        this.summaries = new Cache<>(Math.max(INDEX_CACHE_BYTES, heapBytes / HEAP_SHARE));
-        this.headers = new Cache<>(Math.max(INDEX_CACHE_BYTES, heapBytes / HEAP_SHARE));
+        this.summaries = new Cache<>(() -> Math.max(INDEX_CACHE_BYTES, indexBytes.getAsLong() / 2));
+        this.headers = new Cache<>(() -> Math.max(INDEX_CACHE_BYTES, indexBytes.getAsLong() / 2));
         this.readAheads = new Cache<>(readAheadBytes);
     }
 

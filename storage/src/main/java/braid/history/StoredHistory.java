@@ -22,7 +22,7 @@ public record StoredHistory(Disk disk, int shard, Manifest manifest) {
                 .sorted()
                 .toArray();
         HistoryView view = new HistoryView(shard, 0, starts, manifest.trimmedThrough(), manifest);
-        HistoryReader reader = new HistoryReader(disk, new Visits(), new LongAdder(), 0, 0);
+        HistoryReader reader = new HistoryReader(disk, new Visits(), new LongAdder(), () -> 0, () -> 0);
         try {
             long at = after < manifest.trimmedThrough() ? Math.max(after, view.firstStart()) : after;
             while (at < manifest.through()) {

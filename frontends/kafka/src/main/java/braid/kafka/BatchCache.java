@@ -58,7 +58,7 @@ final class BatchCache {
         this.broker = broker;
         this.loop = broker.loop;
         this.budget = broker.budget;
-        this.readAheads = new ReadAheads(loop, budget.limit());
+        this.readAheads = new ReadAheads(loop, budget::limit);
         this.slowOpenings = new SlowOpenings(loop);
     }
 

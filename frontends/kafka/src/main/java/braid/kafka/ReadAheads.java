@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
@@ -20,8 +21,7 @@ final class ReadAheads {
     private static final long PLACE_BYTES = 2 * CacheFiller.BYTES;
 
     private final Loop loop;
-    private final long places;
-    private final long mostLiveBytes;
+    private final LongSupplier budgetBytes;
     private final Set<CacheFiller> placed = new LinkedHashSet<>();
     /** By feed. The first feed has the next turn. */
     private final Map<Integer, Set<CacheFiller>> waiting = new LinkedHashMap<>();
@@ -33,10 +33,9 @@ final class ReadAheads {
     private long liveBytes;
     private boolean settling;
 
-    ReadAheads(Loop loop, long budgetBytes) {
+    ReadAheads(Loop loop, LongSupplier budgetBytes) {
         this.loop = loop;
-        this.places = Math.max(1, budgetBytes / 2 / PLACE_BYTES);
-        this.mostLiveBytes = budgetBytes / 4;
+        this.budgetBytes = budgetBytes;
     }
 
     /** Has a filler {@linkplain CacheFiller#read read} once it has a place. One that starts only moments behind goes first. */
@@ -56,7 +55,7 @@ final class ReadAheads {
         }
         Long before = bytes == 0 ? liveQueues.remove(filler) : liveQueues.put(filler, bytes);
         liveBytes += bytes - (before == null ? 0 : before);
-        if (liveBytes > mostLiveBytes) {
+        if (liveBytes > mostLiveBytes()) {
             settleSoon();
         }
     }
@@ -81,6 +80,10 @@ final class ReadAheads {
         done.forEach(CacheFiller::close);
     }
 
+    private long mostLiveBytes() {
+        return budgetBytes.getAsLong() / 4;
+    }
+
     /** Not at once, since a fetch may be going through the fillers. */
     private void settleSoon() {
         if (!settling) {
@@ -91,13 +94,14 @@ final class ReadAheads {
 
     private void settle() {
         settling = false;
-        while (liveBytes > mostLiveBytes) {
+        while (liveBytes > mostLiveBytes()) {
             liveQueues.entrySet().stream()
                     .max(Comparator.comparingLong(Map.Entry::getValue))
                     .orElseThrow()
                     .getKey()
                     .close();
         }
+        long places = Math.max(1, budgetBytes.getAsLong() / 2 / PLACE_BYTES);
         while (placed.size() <= places + places / 4 && !waitingBriefly.isEmpty()) {
             CacheFiller next = waitingBriefly.iterator().next();
             waitingBriefly.remove(next);

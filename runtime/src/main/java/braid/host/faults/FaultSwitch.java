@@ -59,6 +59,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public double partInUse() {
+            return host.partInUse();
+        }
+
+        @Override
         public int cores() {
             return host.cores();
         }

@@ -1,5 +1,7 @@
 package braid.host.real;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
@@ -58,7 +60,8 @@ public final class MemoryBudget {
     /** Another node is closed only if it holds this many times more, or for this many times longer, than any client. */
     private static final int NODE_PRIORITY = 1_000;
 
-    private final long limit;
+    private final LongSupplier limit;
+    private final long ampleLimit;
     private final LongSupplier nanoClock;
     private final AtomicLong held = new AtomicLong();
     private final AtomicLong work = new AtomicLong();
@@ -156,15 +159,24 @@ public final class MemoryBudget {
     private record Ranked(Share share, String token, long bytes, double cost) {}
 
     public MemoryBudget(long limit, LongSupplier nanoClock) {
+        this(() -> limit, limit, nanoClock);
+    }
+
+    public MemoryBudget(Heap heap, LongSupplier nanoClock) {
+        this(() -> HeapShare.CONNECTIONS.of(heap), HeapShare.CONNECTIONS.ampleOf(heap), nanoClock);
+    }
+
+    private MemoryBudget(LongSupplier limit, long ampleLimit, LongSupplier nanoClock) {
         this.limit = limit;
-        this.workByAccount = new FairShare(limit / 4);
+        this.ampleLimit = ampleLimit;
+        this.workByAccount = new FairShare(ampleLimit / 4);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
 
-    /** Returns a node's budget, a quarter of its heap. The JVM allows as much memory outside the heap as in it. */
+    /** Returns a node's budget. The JVM allows as much memory outside the heap as in it. */
     public static MemoryBudget ofHeap() {
-        return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, System::nanoTime);
+        return new MemoryBudget(RealHeap.INSTANCE, System::nanoTime);
     }
 
     /** Returns the budget of a client, which talks only to nodes. */
@@ -188,7 +200,7 @@ public final class MemoryBudget {
 
     /** Returns whether a request of this size may begin, or go on arriving. */
     public boolean admits(long requestBytes) {
-        return work.get() < (requestBytes <= SMALL_BYTES ? limit / 2 : limit / 4);
+        return work.get() < (requestBytes <= SMALL_BYTES ? limit() / 2 : limit() / 4);
     }
 
     /** Like {@link #addWork(long)}, for a write of an account, such as a token or a table. */
@@ -207,7 +219,7 @@ public final class MemoryBudget {
     public synchronized boolean tryAddWork(String account, long requestBytes, long bytes) {
         long others = used() - requestBytes;
         boolean admitted =
-                admits(account, requestBytes) && (bytes <= limit / 4 || others + bytes <= limit || others < limit / 8);
+                admits(account, requestBytes) && (bytes <= limit() / 4 || others + bytes <= limit() || others < limit() / 8);
         if (admitted) {
             addWork(account, bytes);
         }
@@ -217,7 +229,7 @@ public final class MemoryBudget {
     /** Like {@link #admits(long)}, but an account has only its share of the room, and for its small writes too. */
     boolean admits(String account, long requestBytes) {
         return workByAccount.heldBy(account) == 0
-                ? work.get() < limit / 2
+                ? work.get() < limit() / 2
                 : workByAccount.admits(account) && admits(requestBytes);
     }
 
@@ -226,7 +238,7 @@ public final class MemoryBudget {
      * for writes that wait and are never refused, and so leaves room for small requests.
      */
     public boolean admitsInTurn(String account, long requestBytes) {
-        return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit / 8 * 3);
+        return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit() / 8 * 3);
     }
 
     public boolean hasWorkOf(String account) {
@@ -235,16 +247,22 @@ public final class MemoryBudget {
 
     /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
     public boolean isExhausted() {
-        return work.get() >= limit;
+        return work.get() >= limit();
     }
 
     /** Returns whether half is spent. Replies that can be made shorter then should be. */
     public boolean isCrowded() {
-        return used() >= limit / 2;
+        return used() >= limit() / 2;
     }
 
+    /** Returns the limit for now, which is lower while the heap is crowded. */
     public long limit() {
-        return limit;
+        return limit.getAsLong();
+    }
+
+    /** Returns the highest limit, from which those on a single request follow. */
+    public long ampleLimit() {
+        return ampleLimit;
     }
 
     public long used() {
@@ -265,13 +283,13 @@ public final class MemoryBudget {
         if (isCrowded()) {
             long stalledSince = nanoClock.getAsLong() - STALL_NANOS;
             evictDownTo(
-                    limit / 2 - work.get(),
+                    limit() / 2 - work.get(),
                     share -> share.bytes > SMALL_BYTES && share.waitingSince - stalledSince <= 0);
         }
     }
 
     private void onGrown() {
-        long room = Math.max(limit - work.get(), limit / 4);
+        long room = Math.max(limit() - work.get(), limit() / 4);
         if (held.get() > room) {
             evictDownTo(room - room / 8, share -> share.bytes > 0); // With some to spare, since ranking takes time.
         }
@@ -315,7 +333,7 @@ public final class MemoryBudget {
             LOG.warn(
                     "Closing stalled connections, {} so far: unfinished requests and unsent replies may take {} MiB",
                     evictions.get(),
-                    limit >> 20);
+                    limit() >> 20);
         }
     }
 

@@ -62,7 +62,12 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return RealHeap.INSTANCE.heapBytes();
+    }
+
+    @Override
+    public double partInUse() {
+        return RealHeap.INSTANCE.partInUse();
     }
 
     @Override

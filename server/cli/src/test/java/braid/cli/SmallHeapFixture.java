@@ -191,7 +191,7 @@ abstract class SmallHeapFixture {
         return isSecured() ? request.header("Authorization", "Bearer " + token) : request;
     }
 
-    private void assertAllUp() throws IOException {
+    void assertAllUp() throws IOException {
         for (int node = 0; node < cluster.size(); node++) {
             assertThat(cluster.running())
                     .as(Files.readString(cluster.log(node)))

@@ -24,6 +24,7 @@ public final class SimHost implements Host {
     private boolean powered = true;
     private long clockOffsetMicros;
     private long heapBytes = Host.super.heapBytes();
+    private double partInUse;
     private Consumer<Throwable> onFailure;
     private Consumer<Throwable> onInternalError;
     private long internalErrors;
@@ -50,6 +51,16 @@ public final class SimHost implements Host {
     @Override
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** Makes the heap seem so full, from 0 to 1. */
+    public void setPartInUse(double part) {
+        partInUse = part;
+    }
+
+    @Override
+    public double partInUse() {
+        return partInUse;
     }
 
     @Override

@@ -29,7 +29,7 @@ final class SimFrontends {
         Configuration file = Configuration.parse(
                 Path.of("braid.conf"),
                 List.of("listen = " + node.context().config().listen()));
-        MemoryBudget budget = new MemoryBudget(host.heapBytes() / 4, () -> loop.nowMicros() * 1000);
+        MemoryBudget budget = new MemoryBudget(host, () -> loop.nowMicros() * 1000);
         return new FrontendContext.Shared(node, file, ownToken, budget);
     }
 

@@ -94,6 +94,7 @@ public final class Simulation {
             long aim = cluster.pick(bursts) + random.nextLong(pick(2_000, 10_000, 300_000));
             world.schedule(Math.min(aim, stormMicros), faults::strike);
         }
+        scatter(pick(0, 0, 10), stormMicros, this::crowdAHeap);
         Operator operator = new Operator(cluster, changes, log);
         // It takes many moves before old layouts go while readers still have cursors in them.
         scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
@@ -179,6 +180,14 @@ public final class Simulation {
         for (SimReader reader : readers) {
             await("a reader to catch up", reader::isCaughtUp, reader::toString);
         }
+    }
+
+    /** Makes a heap small enough for its least shares to matter, and leaves it more or less full for good. */
+    private void crowdAHeap() {
+        SimHost host = cluster.pick(cluster.nodes).host;
+        host.setHeapBytes(8 << 20);
+        host.setPartInUse(pick(0, 8, 10, 10) / 10.0);
+        log.accept("the heap of %s is full to %.1f".formatted(host.name(), host.partInUse()));
     }
 
     private void scatter(int times, long overMicros, Runnable action) {
