@@ -223,6 +223,7 @@ final class Flow implements PageSource.Sink {
             trim();
             goOn();
         }
+        sharedRead.join(this);
     }
 
     @Override

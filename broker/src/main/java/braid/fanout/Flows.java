@@ -265,6 +265,9 @@ final class Flows {
         }
         board(first, flow);
         flow.open();
+        if (flow.isTrailing()) {
+            flow.await(sharedRead.frontAfter(from)); // A quiet stream would take a second to say that it has nothing.
+        }
     }
 
     private void placeQueuedSoon() {

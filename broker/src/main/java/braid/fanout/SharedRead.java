@@ -44,6 +44,15 @@ final class SharedRead {
         return false;
     }
 
+    /** Returns the stamp through which the stream is known to be complete, or else that of the position. */
+    long frontAfter(Position position) {
+        return flows.stream()
+                .filter(flow -> flow.hasPassed(position))
+                .mapToLong(flow -> flow.ring.head().completeStamp())
+                .max()
+                .orElse(position.completeStamp());
+    }
+
     /** Returns whether a flow that is worth waiting for is on its way to a position. */
     boolean isComingTo(Position position) {
         return flows.stream().anyMatch(flow -> isCloseBehind(flow.ring.head(), position) && flow.isRacing());

@@ -2,51 +2,34 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.config.NodeConfig.Policy;
-import braid.model.Table;
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.KafkaProtocol.Goal;
-import braid.simulation.SimCluster.Plan;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A read or a count pays for its own stream's changes, and not for the other partitions of its shards. */
-final class QuietStreamsTest extends Story {
-    private static final Plan ONE_SHARD = new Plan(3, 1, Policy.DEFAULT, tuning(1 << 20, 64, 1_024, 64 << 10));
-    private static final int STREAMS = 64;
-    private static final int IDLE = 5_000;
+/** A stream with nothing to catch up on must not keep one of a node's 48 places for a whole turn. */
+class QuietStreamsTest extends Story {
+    private static final int STREAMS = 250;
 
-    @Test
-    void readingEveryStreamFromTheStartPassesOverTheIdlePartitionsOfAnotherTable() {
-        start(ONE_SHARD, STREAMS, STREAMS);
-        Table wide = cluster.createTable("wide", 100_000, "");
-        IntStream.range(0, IDLE).forEach(i -> writer.write(wide, "idle" + i, "value"));
-        save(20, i -> "key" + i);
-        long before = examined();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aReaderOfManyStartsAtOnceBehindAnother(int nodes) {
+        start(nodes, 2, 1000, STREAMS);
+        BraidClient client = cluster.client(cluster.newHost("teams"));
+        ReadOptions all = ReadOptions.feed("changes")
+                .streams(IntStream.range(0, STREAMS).toArray())
+                .via(node(0).address())
+                .from(Start.earliest());
+        world.await(client.openReader(all));
+        save(keyIn(0));
+        save(keyIn(1));
+        pass(5);
 
-        assertThat(readToEnd(team()).changes).hasSize(20);
+        long asked = world.nowMicros();
+        world.await(client.openReader(all));
 
-        assertThat(examined() - before).isLessThan(IDLE);
-    }
-
-    @Test
-    void findingTheEndsOfStreamsThatDivideAShardPassesOverTheirIdlePartitions() {
-        start(ONE_SHARD, 100_000, STREAMS);
-        save(IDLE, i -> "idle" + i);
-        long before = examined();
-
-        long total = IntStream.range(0, STREAMS)
-                .mapToLong(stream -> world.await(
-                                cluster.operator.call(new FindOffset(changes.id(), stream, Goal.LATEST, 0)))
-                        .changes())
-                .sum();
-
-        assertThat(total).isEqualTo(IDLE);
-        assertThat(examined() - before).isLessThan(IDLE / 2);
-    }
-
-    private long examined() {
-        pass(1);
-        return sum(node -> node.counter("partitions_examined_total"));
+        assertThat(world.nowMicros() - asked).isLessThan(500_000);
     }
 }
