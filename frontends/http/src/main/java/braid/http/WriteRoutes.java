@@ -68,15 +68,7 @@ final class WriteRoutes {
         String account = exchange.name() + " " + MemoryBudget.tokenOf(exchange.channel());
         Bytes body = exchange.body();
         long reserved = 2L * body.length() + mostChangesIn(body) * CHANGE_OVERHEAD_BYTES;
-        if (!site.budget.tryAddWork(account, body.length(), reserved)) {
-            throw new BraidException(
-                    ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", 1000);
-        }
-        try {
-            save(exchange, account, writer, number);
-        } finally {
-            site.budget.addWork(account, -reserved);
-        }
+        new WriteAdmission(site, exchange, account, reserved, waited -> save(exchange, body, account, writer, number, PATIENCE_MICROS - waited)).ask();
     }
 
     private static long mostChangesIn(Bytes body) {
@@ -89,19 +81,20 @@ final class WriteRoutes {
     }
 
     /** Counts the changes as they turn out to be, until they are saved or refused and the answer is made. */
-    private void save(Exchange exchange, String account, Optional<WriterId> writer, Optional<Integer> number)
+    private void save(Exchange exchange, Bytes body, String account, Optional<WriterId> writer, Optional<Integer> number, long patienceMicros)
             throws IOException {
         boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
         List<ChangeInput> changes =
-                ChangeLines.readAll(exchange.body(), ignoreTable ? null : exchange.name(), MAX_CHANGES);
+                ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
+        Authenticator.Way way = wayOf(exchange, body);
         WriteScope errand = startErrand(exchange, writer.isPresent());
         CompletableFuture<List<Saved>> saved = writer.isPresent()
-                ? writeOnce(exchange, errand, writer.get(), number.orElseThrow() + 1, changes)
-                : writePlainly(exchange, errand, changes);
+                ? writeOnce(exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
+                : writePlainly(exchange, way.plain(), patienceMicros, errand, changes);
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
@@ -132,9 +125,8 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writePlainly(
-            Exchange exchange, WriteScope errand, List<ChangeInput> changes) {
-        PlainSessions sessions = wayOf(exchange).plain();
-        exchange.after(PATIENCE_MICROS, () -> {
+            Exchange exchange, PlainSessions sessions, long patienceMicros, WriteScope errand, List<ChangeInput> changes) {
+        exchange.after(patienceMicros, () -> {
             throw new BraidException(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.");
         });
         Map<String, Long> known = exchange.bearer().tables();
@@ -151,8 +143,7 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writeOnce(
-            Exchange exchange, WriteScope errand, WriterId writer, int number, List<ChangeInput> changes) {
-        BatchSender sender = wayOf(exchange).sender();
+            Exchange exchange, BatchSender sender, long patienceMicros, WriteScope errand, WriterId writer, int number, List<ChangeInput> changes) {
         long first = (long) number * BodyWrite.PARTS;
         return AdminRoutes.describeTable(exchange)
                 .thenComposeAsync(
@@ -171,7 +162,7 @@ final class WriteRoutes {
                                                         first + index,
                                                         first - 1,
                                                         recoveries);
-                                                return sender.save(errand, part, numbers, PATIENCE_MICROS)
+                                                return sender.save(errand, part, numbers, patienceMicros)
                                                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                                                                 ofOneShard(failure, number - 1)));
                                             }),
@@ -191,8 +182,8 @@ final class WriteRoutes {
         return new BraidException(why.code(), reason + " Some of this request's changes may be saved.");
     }
 
-    private static Authenticator.Way wayOf(Exchange exchange) {
-        return exchange.body().length() > MemoryBudget.SMALL_BYTES
+    private static Authenticator.Way wayOf(Exchange exchange, Bytes body) {
+        return body.length() > MemoryBudget.SMALL_BYTES
                 ? exchange.bearer().bulk()
                 : exchange.bearer().small();
     }

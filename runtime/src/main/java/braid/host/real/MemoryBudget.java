@@ -66,6 +66,7 @@ public final class MemoryBudget {
     private final AtomicLong held = new AtomicLong();
     private final AtomicLong work = new AtomicLong();
     private final FairShare workByAccount;
+    private final RetryLine retries;
     private final AtomicLong evictions = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
@@ -170,6 +171,8 @@ public final class MemoryBudget {
         this.limit = limit;
         this.ampleLimit = ampleLimit;
         this.workByAccount = new FairShare(ampleLimit / 4);
+        // Less than what a large write leaves to others, or those behind one would keep it out.
+        this.retries = new RetryLine(() -> limit.getAsLong() / 10, nanoClock);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
@@ -239,6 +242,10 @@ public final class MemoryBudget {
      */
     public boolean admitsInTurn(String account, long requestBytes) {
         return admits(requestBytes) || (!hasWorkOf(account) && work.get() < limit() / 8 * 3);
+    }
+
+    public RetryLine retries() {
+        return retries;
     }
 
     public boolean hasWorkOf(String account) {
