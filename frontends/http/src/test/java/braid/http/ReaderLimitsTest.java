@@ -115,10 +115,9 @@ final class ReaderLimitsTest extends FrontendFixture {
                 .ok();
     }
 
-    /** Opens a reader of every stream, and leaves it open. One from the earliest change would block until it is served. */
+    /** Opens a reader of every stream, and leaves it open. */
     private static boolean isServed(BraidClient client) {
         Reader reader = client.reader(ReadOptions.feed("wide")
-                .from(Start.latest())
                 .streams(IntStream.range(0, STREAMS).toArray()));
         for (int answered = 0; answered < STREAMS; ) {
             answered += reader.poll(Duration.ofMillis(50)) == null ? 0 : 1;

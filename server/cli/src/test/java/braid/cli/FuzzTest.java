@@ -126,6 +126,10 @@ class FuzzTest extends SmallHeapFixture {
                         if (askKafka(
                                 node, requests, request, mutator.frameOf(request), !answered.contains(api.apiKey()))) {
                             answered.add(api.apiKey());
+                        } else if (isSecured()
+                                && ApiKeys.forId(api.apiKey()).name.startsWith("Sasl")
+                                && isAnsweredBeforeALogin(node, mutator.frameOf(request))) {
+                            answered.add(api.apiKey());
                         }
                     }
                 }
@@ -133,8 +137,8 @@ class FuzzTest extends SmallHeapFixture {
         });
         assertThat(apis)
                 .filteredOn(api -> !answered.contains(api.apiKey()))
-                .as("requests that were never answered, as only a second login should be")
-                .allMatch(api -> ApiKeys.forId(api.apiKey()).name.startsWith("Sasl"));
+                .as("requests that were never answered")
+                .isEmpty();
     }
 
     @Test
@@ -297,6 +301,19 @@ class FuzzTest extends SmallHeapFixture {
                                 .data());
             }
             return true;
+        }
+    }
+
+    /** A connection logs in once, so SASL's requests are answered only before that. */
+    private boolean isAnsweredBeforeALogin(int node, byte[] frame) {
+        try (RawSocket raw = connect(cluster.kafkaAddress(node))) {
+            raw.callKafka(new ApiVersionsRequestData(), 0);
+            raw.socket.setSoTimeout(FIRST_PATIENCE_MILLIS);
+            raw.send(frame);
+            raw.readFrame();
+            return true;
+        } catch (IOException closedOrWaiting) {
+            return false;
         }
     }
 

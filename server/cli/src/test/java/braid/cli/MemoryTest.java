@@ -107,13 +107,11 @@ final class MemoryTest extends SmallHeapFixture {
         List<Failure> failures = new ArrayList<>();
         for (int connection = 0; connection < 3; connection++) {
             RawSocket raw = keep(RawSocket.greeting(cluster.address(0)));
-            ByteWriter burst = new ByteWriter();
             for (int id = 0; id < each; id++) {
                 View view = View.of(many, View.partition(connection * each + id));
-                add(burst, 0, new Subscribe(id, view, Position.endOf(0), Lineage.NONE, MIB));
+                raw.send(0, new Subscribe(id, view, Position.endOf(0), Lineage.NONE, MIB));
             }
-            add(burst, 1, new GetTicket());
-            raw.sendMeanwhile(burst.toArray());
+            raw.send(1, new GetTicket());
             for (Envelope next = raw.next(); next.call() == 0; next = raw.next()) {
                 if (next.message() instanceof Ended ended) {
                     failures.add(ended.failure());
@@ -219,26 +217,24 @@ final class MemoryTest extends SmallHeapFixture {
     }
 
     @Test
-    void requestsThatEachAskEveryShardCannotPileUp() throws Exception {
+    void requestsThatEachAskEveryShardCannotPileUp() throws IOException {
         Feed spread = client.await(client.admin().createTable("spread", 100, "", 1));
         ByteWriter burst = new ByteWriter();
         for (int call = 1; call <= 16_000; call++) {
-            add(burst, call, new FindOffset(spread.id(), 0, Goal.TIME, 1));
+            burst.writeRaw(
+                    Bytes.of(RawSocket.framed(RawSocket.encode(call, new FindOffset(spread.id(), 0, Goal.TIME, 1)))));
         }
-        Callable<Message> ask = () -> {
-            try (RawSocket asker = greet(0)) {
-                asker.sendMeanwhile(burst.toArray());
-                return asker.replyTo(16_000);
-            }
-        };
-        ExecutorService threads = Executors.newFixedThreadPool(4);
         cluster.pause(1); // Its shards cannot answer for a while.
         try {
-            for (Future<Message> last : threads.invokeAll(Collections.nCopies(4, ask))) {
-                last.get();
+            List<RawSocket> askers = new ArrayList<>();
+            for (int i = 0; i < 4; i++) {
+                askers.add(keep(RawSocket.greeting(cluster.address(0))));
+                askers.get(i).send(burst.toArray());
+            }
+            for (RawSocket asker : askers) {
+                asker.replyTo(16_000);
             }
         } finally {
-            threads.shutdownNow();
             cluster.resume(1);
         }
         cluster.awaitReady();
@@ -305,10 +301,6 @@ final class MemoryTest extends SmallHeapFixture {
         keep(socket).send(head);
         socket.send(new byte[bodyBytes]);
         return socket;
-    }
-
-    private static void add(ByteWriter burst, long call, Message message) {
-        burst.writeRaw(Bytes.of(RawSocket.framed(RawSocket.encode(call, message))));
     }
 
     private static byte[] lengthOf(int bytes) {

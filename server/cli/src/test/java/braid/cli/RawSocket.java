@@ -66,11 +66,6 @@ final class RawSocket implements AutoCloseable {
         return this;
     }
 
-    /** Sends on another thread, since a node that is short of memory closes a connection whose answers are not read. */
-    void sendMeanwhile(byte[] bytes) {
-        new Thread(() -> send(bytes)).start();
-    }
-
     static byte[] framed(byte[] body) {
         return ByteBuffer.allocate(4 + body.length)
                 .putInt(body.length)
