@@ -88,10 +88,11 @@ public final class GroupRouter {
     private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
         context.dispatcher().serve(type, (link, request) -> {
             context.leaders().requireRoom();
+            LagMeter meter = new LagMeter(context); // Its time runs from now, as the client's does.
             return measurings.run(
                     link.isFloodingWith(request),
                     () -> this.<GroupStatus, Q>forward(link, request),
-                    status -> Statuses.measured(status, new LagMeter(context), context.catalog()));
+                    status -> Statuses.measured(status, meter, context.catalog()));
         });
     }
 

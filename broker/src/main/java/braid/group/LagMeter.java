@@ -60,6 +60,8 @@ final class LagMeter {
     /** A request leaves all streams uncounted after so long, since its client would give up and ask again, for ever. */
     private static final long REQUEST_MICROS = 10_000_000;
 
+    private static final String NO_TIME = "There was no time left to count the lag of this stream.";
+
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
             long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
@@ -95,7 +97,7 @@ final class LagMeter {
     LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable LagMeter previous) {
         this.oldestAfterBefore = previous == null ? new HashMap<>() : previous.oldestAfter;
         this.context = context;
-        this.counter = counter;
+        this.counter = count -> isOverdue() ? Futures.refused(ErrorCode.BUSY, NO_TIME) : counter.apply(count);
     }
 
     /** A shard that has not answered is not asked again, or every step would wait for it anew. */
@@ -135,8 +137,8 @@ final class LagMeter {
         }
         return Futures.all(begun).thenCompose(measured -> {
             done.addAll(measured);
-            if (context.loop().nowMicros() > answerDue) {
-                Lag uncounted = new Lag(0, 0, "There was no time left to count the lag of this stream.");
+            if (isOverdue()) {
+                Lag uncounted = new Lag(0, 0, NO_TIME);
                 all.subList(done.size(), all.size()).forEach(stream -> done.add(stream.with(uncounted)));
             }
             if (done.size() == all.size()) {
@@ -297,6 +299,10 @@ final class LagMeter {
                 changes,
                 context.catalog().dates().ageMillis(oldest + 1, context.clock().millis()),
                 "");
+    }
+
+    private boolean isOverdue() {
+        return context.loop().nowMicros() > answerDue;
     }
 
     private long now() {
