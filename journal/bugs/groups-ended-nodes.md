@@ -20,4 +20,4 @@ a small heap and large checkpoints, the journal is written up to twice as much. 
 and steps of under 1 KiB are bounded only by the shard's 6 MiB.
 
 **Test.** `braid.group.MemoryTest` and `RecordsTest`. The folders of 382 such groups that had ended a node were also started on real nodes of 256 MB, which then
-held 140 MB, and had no election through a scrape, the end of all sessions and `group list`. No test in the build repeats that.
+held 140 MB, and had no election through a scrape, the end of all sessions and `group list`. `WideGroupsStartTest` now restarts real nodes with 290.

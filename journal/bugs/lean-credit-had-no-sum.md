@@ -12,4 +12,4 @@
 
 **Test.** `SlowReadersTest`: all cases keep within 32 MiB, not 48, and the two that were expected to fail pass.
 
-**Left.** The heap's shares still add up to about twice the heap, so several different floods at once can end a small node. The one budget of the set-aside work was not ported: it changes about twenty classes, and a node still ran out in one of its six runs.
+**Left.** The sum of all shares was [dealt with later](floods-at-once-ended-a-node.md).

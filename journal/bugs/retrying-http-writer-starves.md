@@ -1,14 +1,18 @@
-# An HTTP writer that retries can be refused again and again
+# An HTTP writer that retried could be refused again and again
 
-**Found by** a tester. It is still open.
+**Found by** a tester.
 
 **How it showed.** Twenty clients sent bodies of 50,000 changes to a node of 256 MB, and waited a second after each 429. In 25 s one got nothing saved, and another ten requests.
 
-**Cause.** A body is admitted if the memory budget has room at the instant that it has arrived. Nothing remembers who was refused, and a client that has just been served sends its next
-body at once, into the room that it has freed.
+**Cause.** A body was admitted if the memory budget had room at the instant that it had arrived. Nothing remembered who was refused, and a client that had just been served sent its next
+body at once, into the room that it had freed.
 
-**Fix.** None was tried, for lack of time. Large bodies would have to wait their turn in their sockets, as Kafka's do.
-A later session weighed two ways, and built neither. Whole bodies that wait in memory take the very room that they wait for. A turn that is given before the body is read
-lets one slow upload hold up all others, and ends the prompt 429 that the manual promises and `HttpNeighboursTest` checks.
+**Options that lost.** If all bodies wait in memory, they take the room that they wait for. A turn that is given before the body is read lets one slow upload hold up all others. Room that is kept for a refused client
+stands idle for its pause, or for nothing if it has gone elsewhere.
 
-**Test.** The known issue `retrying-http-writer-starves`.
+**Fix.** A first try is still refused at once. `RetryLine` remembers its checksum and its rank. If the same body comes back a second or more later, it waits for up to 3 s, and no newer large write of its table and token passes it.
+Those that wait have a tenth of the budget, and the oldest always fits. One that is refused again keeps its rank.
+
+**Cost.** A retry's 429 can take 3 s, which count against its 10 s. A client that changes its body, or stays away for a minute or 4,096 refusals, starts at the back.
+
+**Test.** `HttpRetriesTest`. Without the fix, ten of its twelve clients got nothing saved.

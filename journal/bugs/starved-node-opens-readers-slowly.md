@@ -1,9 +1,14 @@
-# A starved node with thousands of idle readers opens more slowly (open)
+# A reader of many quiet streams took 6 s to start behind another
 
-**Found by** CI, in which `ReaderLimitsTest` timed out twice just after [the bound on credit](lean-credit-had-no-sum.md) had landed.
+**Found by** CI, in which `ReaderLimitsTest` timed out twice.
 
-**How it showed.** The test opens 33 readers of 250 empty streams. Each took about 20 ms in eleven runs. With 15 busy loops on the node's three cores, each took 5.0 or 6.25 s from about 5,500 subscriptions on.
+**How it showed.** The test opens 33 readers of 250 empty streams. On a starved machine each took 5.0 or 6.25 s, from about the 22nd on.
 
-**Cause.** Not traced. It is not that bound: the code from before it gave the same waits, from the 23rd reader on instead of the 21st, in one run each. The waits are multiples of 1.25 s, which suggests a timer.
+**Cause.** Neither the CPU nor the number of subscriptions: a pause of a second between readers gave the same waits on an idle node, from the third on. Once the first reader's flows have moved on, a later one from the
+earliest change trails them, and needs one of 48 places for each stream. A merger with no changes reports its progress only once a second, so each flow kept its place for a turn and a sweep: 1.25 s.
 
-**Test.** None shows it. The test's readers now start at `latest`, which spares it a wait of 15 s, and hides nothing of this. It can still time out on a starved machine.
+**Fix.** A flow that starts behind another asks its source for progress up to there. Flows are joined as soon as their pages are sent, not at the next page or sweep.
+
+**Cost.** A sparse reader that catches up behind another gets more empty batches.
+
+**Test.** `QuietStreamsTest`: 6.1 s without the fix, and under 0.5 s with it. `ReaderLimitsTest` reads from the earliest change again.

@@ -14,4 +14,4 @@ The same flood then ran once, for all its 220 s and 22.9 million changes, and no
 
 **Cost.** A window whose loans are brought home or checked has its directory read twice.
 
-**Test.** `WideFileTest`, which fails with `OutOfMemoryError` without the fix.
+**Test.** `WideFileTest`, which fails with `OutOfMemoryError` without the fix. `FloodsTest` has a shorter flood of the kind on real nodes.
