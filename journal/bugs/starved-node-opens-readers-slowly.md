@@ -7,7 +7,8 @@
 **Cause.** Neither the CPU nor the number of subscriptions: a pause of a second between readers gave the same waits on an idle node, from the third on. Once the first reader's flows have moved on, a later one from the
 earliest change trails them, and needs one of 48 places for each stream. A merger with no changes reports its progress only once a second, so each flow kept its place for a turn and a sweep: 1.25 s.
 
-**Fix.** A flow that starts behind another asks its source for progress up to there. Flows are joined as soon as their pages are sent, not at the next page or sweep.
+**Fix.** A flow that starts behind another asks its source for progress up to there. If it gets there with at most one page of changes, it joins the other at once. Waiting for the next sweep would leave 1.1 s.
+Joining all flows that early made sixty teams read 2.5 times as much history, which `CostsTest` caught. Why was not traced.
 
 **Cost.** A sparse reader that catches up behind another gets more empty batches.
 

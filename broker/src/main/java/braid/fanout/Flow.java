@@ -46,6 +46,7 @@ final class Flow implements PageSource.Sink {
 
     private long takenAt;
     private long answeredAt = Long.MAX_VALUE;
+    private long front = Long.MAX_VALUE;
     private long leftAt;
     private boolean advanced;
     private boolean failed;
@@ -147,6 +148,12 @@ final class Flow implements PageSource.Sink {
         source.await(stamp);
     }
 
+    /** Has it join the flow ahead as soon as it is at that one's stamp. A quiet stream would take a second to say that it has nothing. */
+    void hurryTo(long stamp) {
+        front = stamp;
+        await(stamp);
+    }
+
     /** Lets the source go on, now that a subscriber has come this far. */
     void onReached(Position position) {
         while (taken.isBefore(position)) {
@@ -223,7 +230,9 @@ final class Flow implements PageSource.Sink {
             trim();
             goOn();
         }
-        sharedRead.join(this);
+        if (ring.head().completeStamp() >= front) {
+            sharedRead.join(this);
+        }
     }
 
     @Override
@@ -232,6 +241,9 @@ final class Flow implements PageSource.Sink {
 
         if (ring.head().isBefore(page.to())) {
             advanced = true;
+            if (page.changes() > 0 && page.to().completeStamp() < front) {
+                front = Long.MAX_VALUE; // It is not quiet, and joins at a later page or sweep, like any other.
+            }
             ring.add(forSubscribers(page), flows.now());
         } else {
             ring.confirm(page);

@@ -37,8 +37,6 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
-
-
     /** What flows hold is checked at each sweep, and sooner if this part of the heap has come in pages. */
     private static final int UNCHECKED_PART_OF_HEAP = 64;
 
@@ -266,7 +264,7 @@ final class Flows {
         board(first, flow);
         flow.open();
         if (flow.isTrailing()) {
-            flow.await(sharedRead.frontAfter(from)); // A quiet stream would take a second to say that it has nothing.
+            flow.hurryTo(sharedRead.frontAfter(from));
         }
     }
 

@@ -1,7 +1,7 @@
 package braid.group;
 
-import braid.host.HeapShare;
 import braid.catalog.Catalog;
+import braid.host.HeapShare;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -28,7 +28,6 @@ final class GroupRoom implements Shards.Observer {
 
     /** Groups that exist get a little more, since one of Kafka clients is made empty and then grows. */
     private static final int PART_OF_HEAP_FOR_GROWTH = 10;
-
 
     /** Slight growth has an end too, where the groups' stored bytes come to this. */
     private static final int PART_OF_HEAP_FOR_BYTES = 8;

@@ -1,7 +1,7 @@
 package braid.group;
 
-import braid.host.HeapShare;
 import braid.catalog.OffsetBases;
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;

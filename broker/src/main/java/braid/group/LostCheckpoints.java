@@ -1,9 +1,9 @@
 package braid.group;
 
-import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.model.Cursor;
 import braid.model.ErrorCode;

@@ -85,7 +85,8 @@ final class StatusBudget {
             return;
         }
         admitting = true;
-        long mostStreams = Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, HeapShare.LAG_FOR_REQUESTS.of(heap) / STREAM_BYTES));
+        long mostStreams =
+                Math.max(Limits.STREAMS, Math.min(MOST_STREAMS, HeapShare.LAG_FOR_REQUESTS.of(heap) / STREAM_BYTES));
         while (!(single.isEmpty() && flooding.isEmpty()) && streams + Limits.STREAMS <= mostStreams) {
             CompletableFuture<Void> next = (single.isEmpty() ? flooding : single).remove();
             streams += Limits.STREAMS;

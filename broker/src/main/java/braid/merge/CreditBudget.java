@@ -1,6 +1,7 @@
 package braid.merge;
 
 import java.util.function.LongSupplier;
+
 /**
  * The memory against which a node's mergers give their shards credit. One that finds no room has next to none,
  * and gets more when there is. Credit cannot be taken back, so that of a quiet merger is simply not counted.

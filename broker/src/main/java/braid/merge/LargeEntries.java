@@ -1,10 +1,10 @@
 package braid.merge;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The memory that all of a node's mergers have for log entries that are larger than a shard's credit. A shard only

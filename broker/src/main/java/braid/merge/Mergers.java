@@ -1,7 +1,7 @@
 package braid.merge;
 
-import braid.host.HeapShare;
 import braid.catalog.HandOffIndexes;
+import braid.host.HeapShare;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -36,7 +36,8 @@ public final class Mergers {
         this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
         this.largeEntries = new LargeEntries(() -> HeapShare.LARGE_ENTRIES.of(context.host()));
-        this.readAhead = new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.
+        this.readAhead =
+                new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.
         context.dispatcher()
                 .on(
                         News.class,

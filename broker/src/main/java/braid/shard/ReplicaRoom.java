@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaRoom {
 
-
     private final Shards shards;
     private final PartitionLogs logs;
 
@@ -22,7 +21,9 @@ final class ReplicaRoom {
 
     /** Returns the room on this node, which its blocks impose on all replicas while it leads. */
     int kib() {
-        long bytes = HeapShare.REPLICAS.of(shards.context.host()) / 3 / Math.max(1, shards.all().size());
+        long bytes = HeapShare.REPLICAS.of(shards.context.host())
+                / 3
+                / Math.max(1, shards.all().size());
         return (int) Math.max(1, bytes >> 10);
     }
 

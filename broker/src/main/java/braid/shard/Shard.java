@@ -1,11 +1,11 @@
 package braid.shard;
 
-import braid.host.HeapShare;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.history.Manifest;
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
@@ -45,7 +45,6 @@ public final class Shard implements StateMachine {
     private static final long LEAST_BACKLOG_BYTES = 4 << 20;
 
     private static final int BACKLOG_PART_OF_HEAP = 128;
-
 
     /** The state in a checkpoint. */
     record Saved(

@@ -1,9 +1,9 @@
 package braid.shard;
 
-import braid.host.Heap;
-import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.link.DelayWindow;
 import braid.model.BraidException;

@@ -1,8 +1,8 @@
 package braid.topic;
 
-import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Delivered;

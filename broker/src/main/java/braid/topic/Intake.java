@@ -1,9 +1,9 @@
 package braid.topic;
 
-import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog.Recovery;
+import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;

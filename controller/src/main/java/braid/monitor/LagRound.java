@@ -1,10 +1,10 @@
 package braid.monitor;
 
-import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.group.GroupProbe;
 import braid.group.GroupRouter;
+import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -56,8 +56,9 @@ final class LagRound {
         long allStreams = context.catalog().feeds().stream()
                 .mapToLong(feed -> feed.homes().size())
                 .sum();
-        this.mostAtOnce =
-                HeapShare.LAG_FOR_MONITORING.of(context.host()) / STREAM_BYTES / Math.max(1, Math.min(allStreams, Limits.STREAMS));
+        this.mostAtOnce = HeapShare.LAG_FOR_MONITORING.of(context.host())
+                / STREAM_BYTES
+                / Math.max(1, Math.min(allStreams, Limits.STREAMS));
     }
 
     /** Returns the groups by name. */

@@ -14,12 +14,17 @@ class SlowCountsTest {
     void aGroupIsShownBeforeItsClientGivesUp() {
         rig.world.await(rig.client.groups().checkpoints("team", Rig.FEED, Start.earliest()));
         rig.writeRound();
-        rig.world.network().intercept((from, to, envelope, wire) -> wire.accept(envelope, envelope.message() instanceof Counted ? 1_500_000 : 0));
+        rig.world
+                .network()
+                .intercept((from, to, envelope, wire) ->
+                        wire.accept(envelope, envelope.message() instanceof Counted ? 1_500_000 : 0));
         long asked = rig.world.nowMicros();
 
         var status = rig.world.await(rig.client.groups().show("team"));
 
         assertThat(rig.world.nowMicros() - asked).isLessThan(15_000_000);
-        assertThat(status.streams()).hasSize(4).anyMatch(stream -> stream.lag().toString().contains("no time left"));
+        assertThat(status.streams())
+                .hasSize(4)
+                .anyMatch(stream -> stream.lag().toString().contains("no time left"));
     }
 }

@@ -16,7 +16,10 @@ class HeapShareTest {
     void beforeTheHeapIsFullTheSharesAddUpToLessThanIt() {
         Heap heap = new Filled(BYTES, 0.9);
 
-        assertThat(Arrays.stream(HeapShare.values()).mapToLong(share -> share.of(heap)).sum()).isLessThan(BYTES);
+        assertThat(Arrays.stream(HeapShare.values())
+                        .mapToLong(share -> share.of(heap))
+                        .sum())
+                .isLessThan(BYTES);
     }
 
     @ParameterizedTest

@@ -10,7 +10,6 @@ import java.util.List;
  */
 final class LogMemory {
 
-
     private final Heap heap;
     private boolean backedUp;
 

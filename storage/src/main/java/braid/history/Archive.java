@@ -1,9 +1,9 @@
 package braid.history;
 
-import braid.host.HeapShare;
 import static braid.model.Invariants.check;
 
 import braid.host.Disk;
+import braid.host.HeapShare;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Worker;
@@ -56,7 +56,12 @@ public final class Archive {
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
-            readers.add(new HistoryReader(disk, visits, bytesRead, () -> HeapShare.HISTORY_READ_AHEAD.of(host, readAheadBytes) / READERS, () -> HeapShare.HISTORY_INDEXES.of(host) / READERS));
+            readers.add(new HistoryReader(
+                    disk,
+                    visits,
+                    bytesRead,
+                    () -> HeapShare.HISTORY_READ_AHEAD.of(host, readAheadBytes) / READERS,
+                    () -> HeapShare.HISTORY_INDEXES.of(host) / READERS));
         }
     }
 
@@ -154,7 +159,10 @@ public final class Archive {
         HistoryReader reader = readers.get(lane);
         waitingReads++;
         return readLanes
-                .computeIfAbsent(lane, first -> new ReadLane(watched("history-read-" + lane), () -> HeapShare.HISTORY_READS.of(host) / READERS))
+                .computeIfAbsent(
+                        lane,
+                        first -> new ReadLane(
+                                watched("history-read-" + lane), () -> HeapShare.HISTORY_READS.of(host) / READERS))
                 .submit(() -> job.apply(reader))
                 .whenComplete((result, error) -> waitingReads--);
     }

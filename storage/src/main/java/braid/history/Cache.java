@@ -1,8 +1,8 @@
 package braid.history;
 
-import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A map that is bounded in bytes, and drops what was used longest ago. */

@@ -1,6 +1,5 @@
 package braid.history;
 
-import java.util.function.LongSupplier;
 import braid.host.Disk;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -15,6 +14,7 @@ import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Answers readers from history files. Belongs to one worker, and serves many shards from the same caches. */
 final class HistoryReader {
@@ -22,7 +22,6 @@ final class HistoryReader {
     private static final int STEPS = 64;
 
     private static final int INDEX_CACHE_BYTES = 2 << 20;
-
 
     private record FileKey(long edition, long start, int openWindows) {}
 

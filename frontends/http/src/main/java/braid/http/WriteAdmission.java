@@ -63,9 +63,8 @@ final class WriteAdmission {
         if (waited >= PATIENCE_MICROS || !line.mayWait(place)) {
             line.keep(place);
             throw new BraidException(
-                    ErrorCode.OVERLOADED,
-                    "This node has too many unsaved writes. Try later, or another node.",
-                    (int) RetryLine.PAUSE.toMillis());
+                    ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", (int)
+                            RetryLine.PAUSE.toMillis());
         }
         if (line.isNext(place) && tryReserve()) {
             leave.run();

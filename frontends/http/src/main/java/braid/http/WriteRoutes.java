@@ -68,7 +68,13 @@ final class WriteRoutes {
         String account = exchange.name() + " " + MemoryBudget.tokenOf(exchange.channel());
         Bytes body = exchange.body();
         long reserved = 2L * body.length() + mostChangesIn(body) * CHANGE_OVERHEAD_BYTES;
-        new WriteAdmission(site, exchange, account, reserved, waited -> save(exchange, body, account, writer, number, PATIENCE_MICROS - waited)).ask();
+        new WriteAdmission(
+                        site,
+                        exchange,
+                        account,
+                        reserved,
+                        waited -> save(exchange, body, account, writer, number, PATIENCE_MICROS - waited))
+                .ask();
     }
 
     private static long mostChangesIn(Bytes body) {
@@ -81,11 +87,16 @@ final class WriteRoutes {
     }
 
     /** Counts the changes as they turn out to be, until they are saved or refused and the answer is made. */
-    private void save(Exchange exchange, Bytes body, String account, Optional<WriterId> writer, Optional<Integer> number, long patienceMicros)
+    private void save(
+            Exchange exchange,
+            Bytes body,
+            String account,
+            Optional<WriterId> writer,
+            Optional<Integer> number,
+            long patienceMicros)
             throws IOException {
         boolean ignoreTable = exchange.parameter("ignore_table", Values::flag).orElse(false);
-        List<ChangeInput> changes =
-                ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES);
+        List<ChangeInput> changes = ChangeLines.readAll(body, ignoreTable ? null : exchange.name(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
@@ -93,7 +104,8 @@ final class WriteRoutes {
         Authenticator.Way way = wayOf(exchange, body);
         WriteScope errand = startErrand(exchange, writer.isPresent());
         CompletableFuture<List<Saved>> saved = writer.isPresent()
-                ? writeOnce(exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
+                ? writeOnce(
+                        exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
                 : writePlainly(exchange, way.plain(), patienceMicros, errand, changes);
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
@@ -125,7 +137,11 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writePlainly(
-            Exchange exchange, PlainSessions sessions, long patienceMicros, WriteScope errand, List<ChangeInput> changes) {
+            Exchange exchange,
+            PlainSessions sessions,
+            long patienceMicros,
+            WriteScope errand,
+            List<ChangeInput> changes) {
         exchange.after(patienceMicros, () -> {
             throw new BraidException(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.");
         });
@@ -143,7 +159,13 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writeOnce(
-            Exchange exchange, BatchSender sender, long patienceMicros, WriteScope errand, WriterId writer, int number, List<ChangeInput> changes) {
+            Exchange exchange,
+            BatchSender sender,
+            long patienceMicros,
+            WriteScope errand,
+            WriterId writer,
+            int number,
+            List<ChangeInput> changes) {
         long first = (long) number * BodyWrite.PARTS;
         return AdminRoutes.describeTable(exchange)
                 .thenComposeAsync(

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
-import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.model.BraidException;
 import java.time.Duration;
@@ -117,8 +116,8 @@ final class ReaderLimitsTest extends FrontendFixture {
 
     /** Opens a reader of every stream, and leaves it open. */
     private static boolean isServed(BraidClient client) {
-        Reader reader = client.reader(ReadOptions.feed("wide")
-                .streams(IntStream.range(0, STREAMS).toArray()));
+        Reader reader = client.reader(
+                ReadOptions.feed("wide").streams(IntStream.range(0, STREAMS).toArray()));
         for (int answered = 0; answered < STREAMS; ) {
             answered += reader.poll(Duration.ofMillis(50)) == null ? 0 : 1;
             BraidException obstacle = reader.obstacle();

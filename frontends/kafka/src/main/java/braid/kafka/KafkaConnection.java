@@ -149,8 +149,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.remembered = budget.newShare(channel.eventLoop(), () -> cutOff("it had asked for many partitions"))
                 .chargedTo(channel);
-        this.frames =
-                new FrameReader(unfinished, (int) Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.ampleLimit() / 3)));
+        this.frames = new FrameReader(unfinished, (int)
+                Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.ampleLimit() / 3)));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import braid.host.Loop;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds what the first fillers of all partitions read ahead of their consumers. One that starts behind needs a place

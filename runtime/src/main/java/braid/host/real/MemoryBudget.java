@@ -1,10 +1,10 @@
 package braid.host.real;
 
-import braid.host.Heap;
-import braid.host.HeapShare;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
+import braid.host.Heap;
+import braid.host.HeapShare;
 import braid.model.FairShare;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -221,8 +221,8 @@ public final class MemoryBudget {
      */
     public synchronized boolean tryAddWork(String account, long requestBytes, long bytes) {
         long others = used() - requestBytes;
-        boolean admitted =
-                admits(account, requestBytes) && (bytes <= limit() / 4 || others + bytes <= limit() || others < limit() / 8);
+        boolean admitted = admits(account, requestBytes)
+                && (bytes <= limit() / 4 || others + bytes <= limit() || others < limit() / 8);
         if (admitted) {
             addWork(account, bytes);
         }

@@ -189,7 +189,8 @@ final class FloodsTest extends SmallHeapFixture {
                             .setPartitionMaxBytes(MIB));
         }
         try (RawSocket raw = kafka(0)) {
-            raw.callKafka(new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic)), 12);
+            raw.callKafka(
+                    new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic)), 12);
         }
     }
 

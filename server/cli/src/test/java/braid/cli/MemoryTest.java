@@ -23,7 +23,6 @@ import braid.protocol.ReadProtocol.Subscribe;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
-import braid.wire.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -29,7 +29,8 @@ final class WideGroupsStartTest extends SmallHeapFixture {
 
     private void askEachGroup(int streams) {
         for (int group = 0; group < GROUPS; group++) {
-            assertThat(client.await(client.groups().checkpoints("g" + group, "grown", Start.earliest()))).hasSize(streams);
+            assertThat(client.await(client.groups().checkpoints("g" + group, "grown", Start.earliest())))
+                    .hasSize(streams);
         }
     }
 }

@@ -39,7 +39,8 @@ final class HttpRetriesTest extends Story {
             sending--;
             return;
         }
-        String body = ("{\"key\": \"" + (sameBodies ? "k" : client + "/" + saved[client]) + "\", \"value\": \"v\"}\n").repeat(CHANGES);
+        String body = ("{\"key\": \"" + (sameBodies ? "k" : client + "/" + saved[client]) + "\", \"value\": \"v\"}\n")
+                .repeat(CHANGES);
         onAnswer(HttpCutTest.ask(cluster, 0, "POST /v1/tables/orders/changes", body), client, sameBodies);
     }
 
