@@ -20,6 +20,3 @@ A and B then have just the disks of a run without that write, in which they must
 
 - In a cluster of over 12 nodes, given-up nodes may reach a node that knows of the recovery, and [ask](asking-around.md) only others.
 - A majority that was cut off together and kept its leaders goes on until its first message from the survivor.
-- A salvage after a recovery of 0.3.0 repeats kept changes (upgrade/09). Those terms have no ids. The recorded safe point is no stand-in: 0.3.0 took the end of the survivor's log, committed or not, so using it could hide
-  acknowledged changes. An exact fix must compare the changes themselves. That was not tried, and no test in the project shows the bug.
-- Salvaged changes follow newer ones of their keys (DC22). The command reads one folder and no cluster, and two histories have no order. No fix was tried.

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import java.util.function.ObjLongConsumer;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -104,13 +105,20 @@ public final class LeftOutFolder {
                 .toList();
     }
 
+    /** Returns whether some log has no term in common with the cluster's, as one of release 0.3.0, so that all of it counts as missing. */
+    public boolean mayRepeatKeptChanges() {
+        return shards().stream()
+                .map(comparisons::get)
+                .anyMatch(comparison -> comparison != null && comparison.keptThrough() == Stamps.NONE);
+    }
+
     /** Reads all the missing changes, and counts them. */
     public List<MissingChanges> count() throws IOException {
         List<MissingChanges> all = new ArrayList<>();
         for (StoredShard replica : replicas) {
             Map<String, Long> counts = new TreeMap<>();
             for (Named table : tablesOf(replica)) {
-                read(replica, table, run -> counts.merge(table.name, (long) run.count(), Long::sum));
+                read(replica, table, (run, keptThrough) -> counts.merge(table.name, (long) run.count(), Long::sum));
             }
             LogPosition end = replica.log().end();
             if (!counts.isEmpty()) {
@@ -122,6 +130,11 @@ public final class LeftOutFolder {
 
     /** Hands over a table's missing changes, shard by shard, and so each partition's in the order in which they were saved. */
     public void read(String name, Consumer<Run> use) throws IOException {
+        read(name, (run, keptThrough) -> use.accept(run));
+    }
+
+    /** Does the same, with the stamp through which the cluster is proven to have the table's changes in each one's shard. */
+    public void read(String name, ObjLongConsumer<Run> use) throws IOException {
         List<Source> sources = sourcesOf(name);
         if (sources.stream().anyMatch(source -> source.table.kept && isUncompared(source.replica))) {
             throw notCompared();
@@ -171,12 +184,12 @@ public final class LeftOutFolder {
                         .formatted(Words.shards(uncompared())));
     }
 
-    private void read(StoredShard replica, Named table, Consumer<Run> use) throws IOException {
+    private void read(StoredShard replica, Named table, ObjLongConsumer<Run> use) throws IOException {
         Comparison comparison = comparisons.get(replica.log().shard());
         if (!table.kept) {
-            replica.read(table.id, Stamps.NONE, use);
+            replica.read(table.id, Stamps.NONE, run -> use.accept(run, Stamps.NONE));
         } else if (isLeftOut(replica) && comparison != null && !isUncompared(replica) && comparison.isLacking()) {
-            replica.read(table.id, comparison.keptThrough(), use);
+            replica.read(table.id, comparison.keptThrough(), run -> use.accept(run, comparison.keptThrough()));
         }
     }
 

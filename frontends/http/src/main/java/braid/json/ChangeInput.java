@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * A change that is to be written, and is within the limits. It is held in {@link ChangeFormat}, since as objects its
  * headers could take fifty times the memory.
  */
-public record ChangeInput(Bytes encoded) {
+public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
     /** A delete has no value. */
     public ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
-        this(encode(key, value, headers));
+        this(encode(key, value, headers), null);
     }
 
     /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key or in a pinned table, it goes to the partition of that number. */
@@ -30,7 +30,7 @@ public record ChangeInput(Bytes encoded) {
         if (partition >= 0) {
             ChangeFormat.pinRecord(out, 0, partition);
         }
-        ChangeInput record = new ChangeInput(Bytes.of(out.toArray()));
+        ChangeInput record = new ChangeInput(Bytes.of(out.toArray()), null);
         record.decode().validate();
         return record;
     }

@@ -34,7 +34,7 @@ public final class ChangeParser {
 
     /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS =
-            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor");
+            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor", Salvaged.FIELD);
 
     /** A value is saved as it is written, also if a name repeats in it. */
     private static final JsonFactory FACTORY = Json.FACTORY
@@ -50,6 +50,7 @@ public final class ChangeParser {
     private @Nullable Bytes key;
     private @Nullable Bytes value;
     private @Nullable Long timestamp;
+    private @Nullable Salvaged salvaged;
     private int partition = -1;
     private boolean delete;
     private int headerCount;
@@ -106,9 +107,10 @@ public final class ChangeParser {
         if (timestamp == null && nullHeaders.size() > 0) {
             throw invalid("A header's value is null. Only Kafka records, and copies of them, may have such a header.");
         }
-        return timestamp == null
+        ChangeInput change = timestamp == null
                 ? new ChangeInput(requireNonNull(key), value, headers)
                 : ChangeInput.ofRecord(key, partition, value, headers, nullHeaders.view(), timestamp);
+        return salvaged == null ? change : new ChangeInput(change.encoded(), salvaged);
     }
 
     private @Nullable String nextName(Set<String> seen) throws IOException {
@@ -128,6 +130,7 @@ public final class ChangeParser {
             case "op" -> delete = isDelete(parser.getText());
             case "headers" -> readHeaders();
             case "table" -> checkTable();
+            case Salvaged.FIELD -> salvaged = Salvaged.parse(parser.getText());
             default -> readPrinted(name);
         }
     }

@@ -93,7 +93,7 @@ public final class ChangeWriter {
      * Writes a change that no reader was given, such that {@link ChangeParser} makes the same bytes of it. Headers that an object cannot
      * hold exactly, for their order or a null value, become a list of pairs.
      */
-    public void writeExactly(@Nullable String table, int partition, long sequence, ChangeFormat change)
+    public void writeExactly(@Nullable String table, int partition, long sequence, ChangeFormat change, @Nullable Salvaged salvaged)
             throws IOException {
         json.writeStartObject();
         if (table != null) {
@@ -113,6 +113,9 @@ public final class ChangeWriter {
         }
         if (change.hasTimestamp()) {
             json.writeNumberField("timestamp", change.timestamp());
+        }
+        if (salvaged != null) {
+            json.writeStringField(Salvaged.FIELD, salvaged.toString());
         }
         json.writeEndObject();
     }

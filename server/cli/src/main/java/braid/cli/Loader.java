@@ -1,5 +1,6 @@
 package braid.cli;
 
+import java.util.function.Predicate;
 import braid.client.BraidClient;
 import braid.client.Saved;
 import braid.json.ChangeInput;
@@ -44,8 +45,13 @@ final class Loader {
 
     /** Returns the number of changes, once all are saved. Another thread reads the lines, so that a silent pipe hides no failure. */
     long load(ChangeLines lines) throws IOException {
+        return load(lines, change -> true);
+    }
+
+    /** Does the same for the changes that pass a test, which is given each in turn. */
+    long load(ChangeLines lines, Predicate<ChangeInput> wanted) throws IOException {
         FutureTask<Boolean> sending = new FutureTask<>(() -> {
-            send(lines);
+            send(lines, wanted);
             return true;
         });
         Thread sender = new Thread(sending, "put-lines");
@@ -70,9 +76,12 @@ final class Loader {
         }
     }
 
-    private void send(ChangeLines lines) throws IOException, InterruptedException {
+    private void send(ChangeLines lines, Predicate<ChangeInput> wanted) throws IOException, InterruptedException {
         try {
             for (ChangeInput change; (change = lines.next()) != null; ) {
+                if (!wanted.test(change)) {
+                    continue;
+                }
                 int weight = Math.min(WINDOW_BYTES, change.bytes() + OVERHEAD_BYTES);
                 window.acquire(weight);
                 inFlight.add(Optional.of(new Write(client.writer().write(table, change.decode()), weight)));

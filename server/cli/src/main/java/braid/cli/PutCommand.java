@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.json.ChangeInput;
 import braid.client.BraidClient;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
@@ -49,6 +50,12 @@ final class PutCommand extends WriteCommand {
     @Option(names = "--ignore-table", description = "Also save lines that name another table, as for a copy.")
     boolean ignoreTable;
 
+    @Option(
+            names = "--outdated",
+            paramLabel = "skip|save",
+            description = "What to do with salvaged changes whose keys have changed since. Default: refuse the file.")
+    SalvageFilter.@Nullable Outdated outdated;
+
     @Override
     void run(BraidClient client) throws IOException {
         String source = file == null && value == null && STANDARD_INPUT.equals(key) ? key : file;
@@ -57,29 +64,33 @@ final class PutCommand extends WriteCommand {
         } else if (source == null || (file != null && key != null) || !headers.isEmpty()) {
             throw invalid("Give either a KEY and a VALUE, with any --header, or only --file. See 'braid put --help'.");
         } else if (source.equals(STANDARD_INPUT)) {
-            load(client, describe(client), terminal().in());
+            load(client, describe(client), terminal().in(), new SalvageFilter(outdated));
         } else {
             Path path = Values.path(source);
             if (Files.isDirectory(path) || !Files.isReadable(path)) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
             }
             Table target = describe(client);
-            try (InputStream in = openChecked(path, target)) {
-                load(client, target, in);
+            SalvageFilter filter = new SalvageFilter(outdated);
+            if (Files.isRegularFile(path)) {
+                check(path, target, filter);
+                filter.compare(client, table, patience());
+            }
+            try (InputStream in = Files.newInputStream(path)) {
+                load(client, target, in, filter);
             }
         }
     }
 
-    private InputStream openChecked(Path path, Table target) throws IOException {
-        if (Files.isRegularFile(path)) {
-            try (InputStream in = Files.newInputStream(path)) {
-                ChangeLines lines = linesOf(in, target);
-                while (lines.next() != null) {}
-            } catch (BraidException bad) {
-                throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");
+    private void check(Path path, Table target, SalvageFilter filter) throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            ChangeLines lines = linesOf(in, target);
+            for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
+                filter.note(change);
             }
+        } catch (BraidException bad) {
+            throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");
         }
-        return Files.newInputStream(path);
     }
 
     private ChangeLines linesOf(InputStream in, Table target) {
@@ -94,8 +105,9 @@ final class PutCommand extends WriteCommand {
         return feed.tables().get(0);
     }
 
-    private void load(BraidClient client, Table target, InputStream in) throws IOException {
-        long saved = new Loader(client, table, patience()).load(linesOf(in, target));
+    private void load(BraidClient client, Table target, InputStream in, SalvageFilter filter) throws IOException {
+        long saved = new Loader(client, table, patience()).load(linesOf(in, target), filter::isWanted);
+        filter.report(terminal().err());
         output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");
     }
 }

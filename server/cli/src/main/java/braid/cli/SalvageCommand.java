@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.json.Salvaged;
 import braid.host.real.FileDisk;
 import braid.json.ChangeWriter;
 import braid.model.BraidException;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -88,7 +88,10 @@ final class SalvageCommand extends BraidCommand {
             missing.changes.forEach(shard -> shard.tables()
                     .forEach((name, count) ->
                             rows.add(List.of(shard.shard(), shard.lastTerm(), shard.lastIndex(), name, count))));
-            parts.add("The cluster lacks these changes. Print a table's with --table.");
+            parts.add((found.mayRepeatKeptChanges()
+                            ? "The cluster may lack these changes. 'braid put' leaves out those that it has."
+                            : "The cluster lacks these changes.")
+                    + " Print a table's with --table.");
             parts.add(Output.table(List.of("SHARD", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES"), rows));
         }
         if (!missing.catalog.isEmpty()) {
@@ -116,11 +119,11 @@ final class SalvageCommand extends BraidCommand {
     private void export(LeftOutFolder found, String name) throws IOException {
         PrintStream out = terminal().out();
         ChangeWriter writer = new ChangeWriter(out);
-        Consumer<Run> printer = run -> print(writer, name.startsWith(LeftOutFolder.UNNAMED) ? null : name, run);
+        String known = name.startsWith(LeftOutFolder.UNNAMED) ? null : name;
         if (all) {
-            found.readAll(name, printer);
+            found.readAll(name, run -> print(writer, known, run, null));
         } else {
-            found.read(name, printer);
+            found.read(name, (run, keptThrough) -> print(writer, known, run, new Salvaged(keptThrough, run.stamp())));
         }
         writer.generator().flush();
         if (out.checkError()) {
@@ -130,13 +133,13 @@ final class SalvageCommand extends BraidCommand {
         }
     }
 
-    private static void print(ChangeWriter writer, @Nullable String table, Run run) {
+    private static void print(ChangeWriter writer, @Nullable String table, Run run, @Nullable Salvaged salvaged) {
         ChangeFormat change = new ChangeFormat();
         ByteReader in = run.changes().reader();
         try {
             for (int i = 0; i < run.count(); i++) {
                 change.read(in);
-                writer.writeExactly(table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change);
+                writer.writeExactly(table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change, salvaged);
                 writer.generator().writeRaw('\n');
             }
         } catch (IOException e) {

@@ -1,5 +1,11 @@
 package braid.cli;
 
+import braid.model.Stamps;
+import braid.json.Salvaged;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Change;
+import braid.client.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,18 +69,7 @@ class SalvageCommandTest {
                 produce(cluster, table);
             }
             var before = tables.stream().map(table -> consume(cluster, table)).toList();
-            cluster.kill(0);
-            cluster.kill(1);
-            cluster.start(2);
-            try (BraidClient client =
-                    BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
-                client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
-            }
-            for (int node : List.of(0, 1)) {
-                cluster.start(node);
-                awaitEnd(cluster, node);
-                assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
-            }
+            recoverFromNodeTwo(cluster);
 
             Path data = cluster.dataDir(0);
             assertThat(shell.run("node", "salvage", data).succeeded())
@@ -107,9 +102,87 @@ class SalvageCommandTest {
     }
 
     @Test
+    void aSalvagedValueReplacesNoNewerOneWithoutTheOperatorsWord(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            shell.run("put", "orders", "a", "kept").succeeded();
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.awaitReady();
+            cluster.kill(2);
+            shell.run("put", "orders", "a", "lost").succeeded();
+            shell.run("put", "orders", "b", "old").succeeded();
+            recoverFromNodeTwo(cluster);
+            shell.run("put", "orders", "b", "new").succeeded();
+            Path file = Files.writeString(
+                    folder.resolve("orders.jsonl"),
+                    shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders").succeeded());
+
+            shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "1 salvaged key");
+            shell.run("put", "orders", "--file", file, "--outdated", "skip").succeeded();
+            assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "new", "lost");
+
+            shell.run("put", "orders", "--file", file, "--outdated", "save").succeeded();
+            assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "new", "lost", "lost", "old");
+        }
+    }
+
+    /** The lines are those of a log of release 0.3.0, which is proven to share nothing with the cluster's. */
+    @Test
+    void aSalvagedChangeThatTheTableHasIsNotSavedAgain(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(1))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            shell.run("put", "orders", "a", "kept").succeeded();
+            long stamp = read(cluster).get(0).stamp();
+            String line = "{\"key\": \"a\", \"value\": \"%s\", \"salvaged\": \"%s\"}";
+            Path file = Files.write(
+                    folder.resolve("orders.jsonl"),
+                    List.of(
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp)),
+                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1)),
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2))));
+
+            shell.run("put", "orders", "--file", file).succeeded();
+
+            assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "lost", "kept");
+        }
+    }
+
+    @Test
     void aPathThatIsNoDataFolderIsRefusedAndNotMade(@TempDir Path folder) {
         new Shell("").run("node", "salvage", folder.resolve("typo")).failedWith(ErrorCode.NOT_FOUND, "no data folder");
         assertThat(folder).isEmptyDirectory();
+    }
+
+    private static void recoverFromNodeTwo(LocalCluster cluster) throws Exception {
+            cluster.kill(0);
+            cluster.kill(1);
+            cluster.start(2);
+            try (BraidClient client =
+                    BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
+                client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
+            }
+            for (int node : List.of(0, 1)) {
+                cluster.start(node);
+                awaitEnd(cluster, node);
+                assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
+            }
+    }
+
+    private static List<Change> read(LocalCluster cluster) {
+        List<Change> changes = new ArrayList<>();
+        try (BraidClient client = BraidClient.connect(cluster.servers());
+                Reader reader = client.reader(ReadOptions.feed("orders").untilNow())) {
+            while (!reader.isFinished()) {
+                Batch batch = reader.poll(Duration.ofSeconds(1));
+                if (batch != null) {
+                    changes.addAll(batch.changes());
+                }
+            }
+        }
+        return changes;
     }
 
     /** Writes so much that some of it is in history files, and some only in the journal. */

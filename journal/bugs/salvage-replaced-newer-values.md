@@ -1,0 +1,24 @@
+# A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes
+
+**Found by** a reading of the manual (DC22), and by a tester (`upgrade/09`).
+
+**How it showed.** The manual's commands left a key on its lost value, though it had been written since. After a recovery by 0.3.0 they saved 1,000 kept changes again beside 100 lost ones.
+
+**Cause.** The salvage reads one folder, and nothing compared its lines with the table. Terms of 0.3.0 have no ids, so there all of a log counted as lost.
+
+**Fix.** Each line has its stamp, and the stamp through which the logs are proven equal. `put --file` first reads the table from there (`SalvageFilter`). It leaves out a line whose stamp, key and value the table has.
+If a key has any other change, or retention hides some, it saves nothing until the operator says `--outdated skip` or `save`.
+
+| Option that lost (none was built) | Why |
+| --- | --- |
+| Skip outdated lines by default | In a table of events they are acknowledged data, and the next step deletes the folder. |
+| Compare in `node salvage` | It must work with no cluster, and its verdict would be older by the time of the `put`. |
+| Take an equal value for a retry | A key that was really set back to that value would end on an old one. |
+| The safe point of 0.3.0 | It was the end of the survivor's log, committed or not, so it could hide acknowledged changes. |
+
+**Cost.** Such a `put` needs the right to read, memory for the file's keys, and a file instead of a pipe. `--outdated save` needs neither right nor file, unless the logs share no term or the table was lost.
+
+**Tests.** The two new ones of `SalvageCommandTest`.
+
+**Left.** A write during the `put` is not seen, since Braid has no conditional write. A second `put` after one that failed midway takes the first one's changes for newer ones, and asks. Lines of `--all`, and lines sent by HTTP, are not compared.
+A write that was retried across the recovery counts as a newer change of its key, and one without a key is saved again. `upgrade/09` still reports its bug, since it counts the printed lines and not the saved ones.
