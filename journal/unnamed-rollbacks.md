@@ -1,6 +1,6 @@
 # Why a Kafka consumer cannot be told of a rollback that nobody names
 
-**The problem.** All disks go back to a snapshot, and nobody says so. A consumer's offset then names other records. This entry is an attempt and a proof. Nobody else has checked the proof yet.
+**The problem.** All disks go back to a snapshot, and nobody says so. A consumer's offset then names other records. This entry is an attempt and a proof.
 
 ## The attempt
 
@@ -34,5 +34,33 @@ Hence no fix keeps offsets dense. A backup without an anchor, from 0.4.0 or earl
 | Refuse offsets that no Kafka client has been given since the start | It fails run A's counting reader, and B's consumer skips once any other has read that far. |
 | Leader epochs | A client that stores only an offset sends none, nor do librdkafka 2.0 and kafkajs. They could tell a running Java consumer; that was not built. |
 | Hold a shard once a cursor proves the rollback | Run B has no cursor. And any reader could stop a shard with a rehearsal's. |
+
+## A second attempt: end all memberships at a cold start
+
+A group's member brings its id too. If it is unknown, the member joins again at the stored commit. A patched build dropped the members whenever it loaded a group, which on one node is at each start.
+Kafka's Java consumer 4.4.0 had read 150 records and committed 100, as above. Each cell is one run.
+
+| Consumer | Start | Today | Patched |
+| --- | --- | --- | --- |
+| Commits automatically | Rolled back | 30 of 80, no error | All 80, but 30 of them twice, and no error |
+| Commits automatically | Ordinary | 80 | 80, and 50 repeats |
+| `commitSync()` after each batch | Rolled back | 30 of 80, no error | `CommitFailedException` |
+| `commitSync()` after each batch | Ordinary | 80 | **`CommitFailedException`** |
+
+So every upgrade, power cut and restart of a lone node would end the plainest consumer loop, against the promise that a group outlives its coordinator. And the other consumer still never hears of its lost records. It was not kept.
+
+Not built: end only those members whose first fetch since the start lay beyond the partition's end at that start. A fetch names no group and may go to any node, so the coordinator would have to ask them all, and would fail a sound member whenever that node had restarted again.
+
+## Other clients, and the retention
+
+The same two runs leave three more faults. `UnnamedRollbackTest` shows each.
+
+| Who | In run A it must | So in run B |
+| --- | --- | --- |
+| A numbered HTTP writer from before S | Be served with any higher number, since numbers may skip | It is not told of its lost writes. |
+| An HTTP worker from before S that has committed every page | Read on by its id alone | It is not told of the lost changes that it has processed. It skips none. |
+| The retention in S | Apply, or disks fill after each power cut | It trims what a later raise would have kept. |
+
+A new id with each answer would tell the first two, but programs that follow the manual keep their first.
 
 What tells the runs apart must come from outside S: the operator's name for the restore, or `data.snapshots`.

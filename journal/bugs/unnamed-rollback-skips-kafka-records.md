@@ -4,6 +4,6 @@
 
 **Cause.** Offsets jump only at a recorded restore. The disks are as after a power cut, and an offset carries no evidence.
 
-**Fix.** [None keeps offsets dense](../unnamed-rollbacks.md) through ordinary restarts. Apache Kafka skips the same records.
+**Fix.** [None keeps offsets dense](../unnamed-rollbacks.md) through ordinary restarts. Ending memberships at a cold start was tried too, and ended sound consumers. Apache Kafka skips the same records.
 
 **Test.** `KnownIssuesTest.anOffsetFromAfterASnapshotIsRefusedThoughNobodyNamesTheRollback`, expected to fail.

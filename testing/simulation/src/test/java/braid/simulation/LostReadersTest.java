@@ -55,6 +55,26 @@ final class LostReadersTest extends Story {
         assertThat(read.readUntilTold()).doesNotContain("newer");
     }
 
+    /** Its nodes get the same messages as while the others are only down, and must then serve. */
+    @ExpectedToFail
+    void norFromAReplicaSetThatIsStillCutOff() {
+        LostRead read = new LostRead(this);
+        List<SimNode> apart = cluster.replicasOf(2);
+        read.loseTheChange();
+        for (SimNode other : cluster.nodes) {
+            if (!apart.contains(other)) {
+                apart.forEach(node -> network.cut(node.name(), other.name()));
+            }
+        }
+        read.recover();
+        read.writeNewer();
+        pass(1);
+        read.poll();
+        network.heal();
+
+        assertThat(read.readUntilTold()).as(ExpectedToFail.SYMPTOM).doesNotContain("newer");
+    }
+
     private static boolean isNewsOfTheCatalog(Object message) {
         return message.getClass().getSimpleName().equals("Delta"); // The class is not public.
     }
