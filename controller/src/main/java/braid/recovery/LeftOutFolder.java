@@ -1,6 +1,5 @@
 package braid.recovery;
 
-import java.util.function.ObjLongConsumer;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 
 /**
  * What the folder of a stopped node has, and the cluster lacks since a forced recovery. That is a left-out replica's changes after the

@@ -93,7 +93,8 @@ public final class ChangeWriter {
      * Writes a change that no reader was given, such that {@link ChangeParser} makes the same bytes of it. Headers that an object cannot
      * hold exactly, for their order or a null value, become a list of pairs.
      */
-    public void writeExactly(@Nullable String table, int partition, long sequence, ChangeFormat change, @Nullable Salvaged salvaged)
+    public void writeExactly(
+            @Nullable String table, int partition, long sequence, ChangeFormat change, @Nullable Salvaged salvaged)
             throws IOException {
         json.writeStartObject();
         if (table != null) {

@@ -1,6 +1,5 @@
 package braid.cli;
 
-import java.util.function.Predicate;
 import braid.client.BraidClient;
 import braid.client.Saved;
 import braid.json.ChangeInput;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** Saves lines of changes in a table. Each failure says how many of them are saved. */
 final class Loader {

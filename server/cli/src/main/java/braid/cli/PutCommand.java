@@ -1,7 +1,7 @@
 package braid.cli;
 
-import braid.json.ChangeInput;
 import braid.client.BraidClient;
+import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.ErrorCode;

@@ -1,8 +1,8 @@
 package braid.cli;
 
-import braid.json.Salvaged;
 import braid.host.real.FileDisk;
 import braid.json.ChangeWriter;
+import braid.json.Salvaged;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -139,7 +139,8 @@ final class SalvageCommand extends BraidCommand {
         try {
             for (int i = 0; i < run.count(); i++) {
                 change.read(in);
-                writer.writeExactly(table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change, salvaged);
+                writer.writeExactly(
+                        table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change, salvaged);
                 writer.generator().writeRaw('\n');
             }
         } catch (IOException e) {

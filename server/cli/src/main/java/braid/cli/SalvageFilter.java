@@ -77,8 +77,9 @@ final class SalvageFilter {
             if (refusal.code() != ErrorCode.CURSOR_EXPIRED) {
                 throw refusal;
             } else if (outdated == null) {
-                throw undecided("Retention has removed some of the table's changes since the recovery, so it is not known"
-                        + " which salvaged keys have changed. Only the others can be compared.");
+                throw undecided(
+                        "Retention has removed some of the table's changes since the recovery, so it is not known"
+                                + " which salvaged keys have changed. Only the others can be compared.");
             }
             inTable.replaceAll((saving, count) -> 0);
             read(client, table, Start.earliest(), patience);
@@ -143,7 +144,8 @@ final class SalvageFilter {
     private static BraidException undecided(String finding) {
         return new BraidException(
                 ErrorCode.CONFLICT,
-                finding + " Nothing was saved. Add '--outdated skip' to keep the newer values, or '--outdated save' to save"
+                finding
+                        + " Nothing was saved. Add '--outdated skip' to keep the newer values, or '--outdated save' to save"
                         + " the salvaged changes after them.");
     }
 }

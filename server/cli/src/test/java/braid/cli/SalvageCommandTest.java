@@ -1,19 +1,19 @@
 package braid.cli;
 
-import braid.model.Stamps;
-import braid.json.Salvaged;
-import braid.client.ReadOptions;
-import braid.client.Reader;
-import braid.client.Change;
-import braid.client.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.json.Salvaged;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.model.Stamps;
 import braid.wire.Bytes;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +117,8 @@ class SalvageCommandTest {
             shell.run("put", "orders", "b", "new").succeeded();
             Path file = Files.writeString(
                     folder.resolve("orders.jsonl"),
-                    shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders").succeeded());
+                    shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders")
+                            .succeeded());
 
             shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "1 salvaged key");
             shell.run("put", "orders", "--file", file, "--outdated", "skip").succeeded();
@@ -157,18 +158,18 @@ class SalvageCommandTest {
     }
 
     private static void recoverFromNodeTwo(LocalCluster cluster) throws Exception {
-            cluster.kill(0);
-            cluster.kill(1);
-            cluster.start(2);
-            try (BraidClient client =
-                    BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
-                client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
-            }
-            for (int node : List.of(0, 1)) {
-                cluster.start(node);
-                awaitEnd(cluster, node);
-                assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
-            }
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.start(2);
+        try (BraidClient client =
+                BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
+            client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
+        }
+        for (int node : List.of(0, 1)) {
+            cluster.start(node);
+            awaitEnd(cluster, node);
+            assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
+        }
     }
 
     private static List<Change> read(LocalCluster cluster) {

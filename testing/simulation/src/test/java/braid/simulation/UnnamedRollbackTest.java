@@ -17,7 +17,9 @@ final class UnnamedRollbackTest extends Story {
     @ExpectedToFail
     void anHttpWriterFromBeforeTheSnapshotIsTold() {
         start(3, 2, 20, 1);
-        String id = http.call("POST /v1/tables/orders/writers", "").required("writer").asText();
+        String id = http.call("POST /v1/tables/orders/writers", "")
+                .required("writer")
+                .asText();
         String write = "POST /v1/tables/orders/changes?writer=" + id + "&number=";
         String change = "{\"key\":\"key\",\"value\":\"value\"}";
         var snapshot = backUp();
@@ -31,13 +33,18 @@ final class UnnamedRollbackTest extends Story {
     @ExpectedToFail
     void soIsAnHttpWorkerThatHasCommittedEveryPage() {
         start(3, 2, 20, 1);
-        String id = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}").required("worker").asText();
+        String id = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
+                .required("worker")
+                .asText();
         String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + id;
         var snapshot = backUp();
         put("lost");
         var page = http.call(read, "");
         assertThat(page.required("changes").toString()).contains("lost");
-        assertThat(SimHttp.errorIn(http.call("POST /v1/groups/team/checkpoints", page.required("commit").toString()))).isNull();
+        assertThat(SimHttp.errorIn(http.call(
+                        "POST /v1/groups/team/checkpoints",
+                        page.required("commit").toString())))
+                .isNull();
 
         rollBack(snapshot);
 
