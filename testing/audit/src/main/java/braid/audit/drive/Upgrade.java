@@ -27,8 +27,18 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
             hosts.install(node, jar);
         }
         nodes.parallelStream().forEach(cluster::start);
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        Process init = new ProcessBuilder(
+                        java, "-jar", jar.toString(), "cluster", "init", "--server", cluster.address(0))
+                .inheritIO()
+                .start();
         HttpClients http = new HttpClients(scene);
-        while (!http.get("/v1/status").required("healthy").asBoolean()) {
+        long deadline = scene.now() + AuditRun.PATIENCE.toMillis();
+        while (init.waitFor() != 0
+                || !http.get("/v1/status").required("healthy").asBoolean()) {
+            if (init.exitValue() != 0 || scene.now() > deadline) {
+                throw new IOException("The last release founded no healthy cluster.");
+            }
             Scene.sleep(200);
         }
     }
