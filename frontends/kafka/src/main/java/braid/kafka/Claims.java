@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -43,6 +44,9 @@ final class Claims {
 
     private static final int CLAIM_BYTES = 400;
     private static final long EXACT_IN_JAVASCRIPT = 1L << 53;
+
+/** node-rdkafka gives no name of its own, so it cannot be told from kcat. */
+private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript", "librdkafka");
 
     private final Map<TopicPartition, Asked> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
@@ -186,10 +190,10 @@ final class Claims {
 
     private static void requireExact(Call<?> call, Claim claim) {
         if (claim.numbering.offsetAfter(claim.end) >= EXACT_IN_JAVASCRIPT
-                && call.connection().software.equals("confluent-kafka-javascript")) {
+                && MAY_ROUND.contains(call.connection().software)) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "This client rounds offsets above 2^53, and would skip records. Give it a new feed over the same tables.");
+                    "JavaScript clients on librdkafka round offsets above 2^53, and would skip records. Give one a new feed over the same tables." + " In any other client, set client.software.name.");
         }
     }
 

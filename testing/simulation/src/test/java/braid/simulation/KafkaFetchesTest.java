@@ -106,11 +106,12 @@ final class KafkaFetchesTest extends Story {
     }
 
     /** It has the name that kcat has. */
-    @ExpectedToFail
-    void soIsNodeRdkafka() {
+    @Test
+void soIsNodeRdkafka() {
         beginAboveTheNumbersOfJavaScript();
 
-        assertThat(errorAt(0, "librdkafka")).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+        assertThat(errorAt(0, "librdkafka")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+assertThat(errorAt(0, "kcat")).isEqualTo(Errors.NONE);
     }
 
     /** So kafka-go does without a group, and tells its program nothing. */
