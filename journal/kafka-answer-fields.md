@@ -14,7 +14,7 @@ Java's does. librdkafka and sarama store it.
 | Always give the end that the node knows | The false end again. With that change, 4 of 200 random runs fail. |
 | Ask the shards for every fetch | Not built. Records would wait for a round trip, and a consumer of 96 shards at 500 fetches a second would cause 48,000 questions a second. |
 | Leave unconfirmed partitions out of the answer | By their sources, Java's client discards such an answer and sarama fails on it. And on a busy topic the offset moves before any confirmation comes, so `kcat -e` would still not end. |
-| **Bound the end's age** | Chosen. |
+| **Bound the end's age** | Chosen, and [later replaced](bugs/busy-consumers-end-is-old.md) by a question for every fetch. |
 
 An end at the consumer's offset needs an answer of the shards from after its last rest, which commits an entry to rule out a deposed leader, and one from the second before the fetch. The node asks
 when a fetch *arrives* and the last question is half a second old, once for all its consumers. A consumer whose last fetch waited in vain for 250 ms gets a new question with its next, as before.

@@ -1,11 +1,26 @@
-# A busy Kafka consumer's end is up to a second old (open)
+# A busy Kafka consumer's end was up to a second old
 
-**Found by** reading [kafka-answer-fields](../kafka-answer-fields.md) (JN22). A job that stops at the end can lack records that were acknowledged after it began, and before its last fetch.
+**Found by** reading [kafka-answer-fields](../kafka-answer-fields.md) (JN22). A job that stopped at the end could lack records that were acknowledged before its last fetch.
 
-**Cause.** `FetchPosition` accepts a confirmation from the second before the fetch.
+**Cause.** `FetchPosition` accepted a confirmation from the second before the fetch, and beside records needed none.
 
-**Tried.** `neededAsOf = now` in `FetchPosition.onAsked`. The test below then passed, as did the rest of `KafkaWatermarksTest`, `CostsTest` and `IdleTopicTest`.
-Every fetch then asks all its shards, and its records wait for that if any partition is at its end. That cost was not measured on real nodes.
-It is also only half a fix: an answer that has records gives the node's own end, so a job that stops at a lag of 0 can still stop early.
+**Fix.** Each fetch asks its shards, in questions that all consumers of a node share. Until they have answered, a partition gives neither an end nor records.
+One whose answer comes late is waited for in the next fetch (`SlowOpenings`), so a busy neighbour does not starve it.
 
-**Test.** `KafkaWatermarksTest.busyConsumersEndCoversAllThatWasAcknowledgedBeforeItsFetch`, expected to fail.
+**A wrong step.** The first version took the sum of the shards' counts for the end. The simulation now checks every watermark against its fetch, and failed 17 of 150 runs:
+a shard that is behind can still put records before another's acknowledged one. So a partition with unread records also has its shards close the stamp of its last one (`EndChecks.settle`). All 150 then passed.
+
+**Cost.** A question to each shard for each fetch, and at times a second round with a commit. A slow shard delays the other partitions' records: by 100 ms as a rule, and in every other fetch by as long as it takes, up to 8 s.
+A partition whose checks take over 5 s counts as down, and then gives nothing beside a busy one.
+Tidewell's 60 Kafka teams on three nodes, in turns on 32 cores, with 6 s measured. The host was noisy, so only the quietest run of each says much:
+
+| Build | Wait p99, ms | Server cores | Seconds that the CPUs waited for the host |
+| --- | --- | --- | --- |
+| Before | 12,583, **73**, 9,830 | 7.8, **5.9**, 6.4 | 119, **20**, 78 |
+| After | 9,568, 1,827, **66** | 7.6, 6.5, **6.7** | 56, 75, **3** |
+
+Larger clusters were not measured.
+
+**Tests.** `KafkaWatermarksTest`: `busyConsumersEndCoversAllThatWasAcknowledgedBeforeItsFetch`, which was expected to fail, and the two after it.
+
+**Left.** Only the first question after a rest makes a leader prove that it leads, since an idle consumer must cost no log entries. By the code, a deposed leader that has not noticed yet can still confirm an old end. No run has shown that.

@@ -1,4 +1,4 @@
-# JavaScript clients round offsets above 2^53 (open for node-rdkafka)
+# JavaScript clients round offsets above 2^53
 
 **Found by** a reading of the manual (DC6).
 
@@ -12,4 +12,5 @@
 
 **Tests.** `KafkaFetchesTest.confluentsJavaScriptClientIsRefusedOffsetsThatItWouldRound`.
 
-**Left.** node-rdkafka 3.6.1 sets no name, so it cannot be told from kcat or a C program, which are sound. `soIsNodeRdkafka` is expected to fail.
+**node-rdkafka.** node-rdkafka 3.6.1 sets no name, so it cannot be told from kcat or a C program, which are sound. So every client that calls itself `librdkafka` is refused too: a loud error with a remedy, in place of a silent skip.
+On such a feed, kcat now needs `-X client.software.name=kcat`. `soIsNodeRdkafka` was expected to fail, and passes. node-rdkafka itself was not run again.

@@ -1,4 +1,4 @@
-# A Kafka consumer that is behind gets an old end in an outage (open)
+# A Kafka consumer that is behind got an old end in an outage
 
 **Found by** a reading of the manual (DC28).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Its node reports the end that it knows, when the shards do not confirm it.
 
-**Fix.** None was built. Java's client ignores an end of -1 and keeps a still older one, so "unknown" beside records would give it a negative lag, also on a node that is merely busy. Holding the records back would stop a consumer that could still work.
+**Fix.** It gets [no records without a confirmed end](busy-consumers-end-is-old.md). Java's client ignores an end of -1 and keeps a still older one, so "unknown" beside records would give it a negative lag, also on a node that is merely busy. 
 
-**Tests.** `KafkaWatermarksTest.consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer`, expected to fail.
+**Cost.** In an outage, a consumer no longer gets the records that its node had read ahead.
+
+**Tests.** `KafkaWatermarksTest.consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer`, which was expected to fail.

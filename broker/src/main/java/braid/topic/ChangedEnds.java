@@ -16,10 +16,12 @@ import braid.protocol.KafkaChecks.FindEnds;
 import braid.protocol.KafkaChecks.StreamEnd;
 import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Answers {@link FindEnds} for one shard. It halves the shard's streams, and passes over each half that has no news. */
@@ -47,7 +49,8 @@ final class ChangedEnds {
     }
 
     static void serve(NodeContext context, Shards shards) {
-        context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find));
+        AtomicLong highestGiven = new AtomicLong(Stamps.NONE);
+        context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find, highestGiven));
         SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
         shards.serve(ReadEnds.class, (shard, read) -> {
             CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : completedFuture(null);
@@ -58,7 +61,7 @@ final class ChangedEnds {
     }
 
     /** As for any offset, the recoveries are counted before the changes. */
-    private static CompletableFuture<Ends> find(NodeContext context, FindEnds find) {
+    private static CompletableFuture<Ends> find(NodeContext context, FindEnds find, AtomicLong highestGiven) {
         context.leaders().requireRoom();
         return context.catalog().requireFeed(find.feed()).thenCompose(feed -> {
             if (!feed.prefixes().isEmpty() || find.shard() < 0 || find.shard() >= feed.shards()) {
@@ -67,9 +70,16 @@ final class ChangedEnds {
                         "'%s' has no Kafka partition in shard %d.".formatted(feed.name(), find.shard()));
             }
             int recoveries = context.catalog().recoveries().size();
-            return context.leaders()
-                    .call(new ReadEnds(find.shard(), find.feed(), find.after(), find.exact()))
-                    .thenApply(ends -> new Ends(ends.stamp(), ends.changed(), ends.trimmedThrough(), recoveries));
+            long through = Math.min(find.through(), highestGiven.get());
+            CompletableFuture<?> closed = through > Stamps.NONE
+                    ? context.leaders().call(new ClosePast(find.shard(), through - 1))
+                    : completedFuture(null);
+            return closed.thenCompose(done ->
+                            context.leaders().call(new ReadEnds(find.shard(), find.feed(), find.after(), find.exact())))
+                    .thenApply(ends -> {
+                        highestGiven.accumulateAndGet(ends.stamp(), Math::max);
+                        return new Ends(ends.stamp(), ends.changed(), ends.trimmedThrough(), recoveries);
+                    });
         });
     }
 

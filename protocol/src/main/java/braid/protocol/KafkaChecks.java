@@ -74,9 +74,10 @@ public final class KafkaChecks implements Vocabulary.Protocol {
      * Asks one shard for the streams of a feed's first layout that have changed there after a stamp.
      *
      * @param exact whether the leader must first prove that it leads, which costs a log entry
+     * @param through a stamp that it must have closed. It counts only as far as one that the same node has given in an answer.
      */
     @Tag(840)
-    public record FindEnds(int feed, int shard, long after, boolean exact) implements Request<Ends> {}
+    public record FindEnds(int feed, int shard, long after, boolean exact, long through) implements Request<Ends> {}
 
     /** Those streams' changes in the shard up to a closed stamp, and how many forced recoveries the cluster has had. */
     @Tag(841)

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -16,6 +15,7 @@ import braid.protocol.Numbering;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
@@ -45,8 +45,8 @@ final class Claims {
     private static final int CLAIM_BYTES = 400;
     private static final long EXACT_IN_JAVASCRIPT = 1L << 53;
 
-/** node-rdkafka gives no name of its own, so it cannot be told from kcat. */
-private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript", "librdkafka");
+    /** node-rdkafka gives no name of its own, so it cannot be told from kcat. */
+    private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript", "librdkafka");
 
     private final Map<TopicPartition, Asked> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
@@ -193,7 +193,8 @@ private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript"
                 && MAY_ROUND.contains(call.connection().software)) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "JavaScript clients on librdkafka round offsets above 2^53, and would skip records. Give one a new feed over the same tables." + " In any other client, set client.software.name.");
+                    "JavaScript clients on librdkafka round offsets above 2^53, and would skip records. Give one a new feed over the same tables."
+                            + " In any other client, set client.software.name.");
         }
     }
 

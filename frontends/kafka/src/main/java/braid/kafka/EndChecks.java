@@ -1,5 +1,9 @@
 package braid.kafka;
 
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +18,14 @@ final class EndChecks {
 
     private CompletableFuture<Void> allEnded = CompletableFuture.completedFuture(null);
 
+    private long settledAsOf = Long.MIN_VALUE;
+    private boolean holdsRecords;
+
     EndChecks(Partition partition) {
         this.partition = partition;
     }
 
-    /** Returns whether the partition's end covers what was acknowledged before a moment. */
+    /** Returns whether the shards' counts include what was acknowledged before a moment. */
     boolean covers(long micros, boolean exact) {
         for (ShardEnds shard : shards()) {
             if (!shard.covers(micros, exact)) {
@@ -34,9 +41,49 @@ final class EndChecks {
                 shards().stream().map(shard -> shard.askSince(micros, exact)).toList();
         if (!questions.equals(awaited)) {
             awaited = questions;
-            allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new));
+            allEnded = CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new))
+                    .thenCompose(counted -> settle(micros));
+            var unused = allEnded.thenRun(this::releaseRecords);
         }
         return allEnded;
+    }
+
+    /** Returns whether the end lies beyond each record that was acknowledged before a moment. */
+    boolean isSettled(long micros) {
+        return settledAsOf >= micros;
+    }
+
+    /** The sum of the counts is not enough for that: a shard that is behind can still put records before those of another. */
+    private CompletableFuture<Void> settle(long micros) {
+        long asOf = shards().stream().mapToLong(ShardEnds::confirmedAsOf).min().orElse(Long.MAX_VALUE);
+        if (asOf < micros) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long stamp = shards().stream()
+                .mapToLong(shard -> shard.lastStampOf(partition.stream))
+                .max()
+                .orElse(Stamps.NONE);
+        return Futures.all(shards().stream()
+                        .filter(shard -> !shard.hasCountedThrough(stamp))
+                        .map(shard -> shard.askThrough(stamp).thenApply(ended -> shard.hasCountedThrough(stamp)))
+                        .toList())
+                .thenAccept(
+                        counted -> settledAsOf = counted.contains(false) ? settledAsOf : Math.max(settledAsOf, asOf));
+    }
+
+    /** Notes that a fetch has records which wait for the answers. If those are of no use, the refusal makes its consumer claim anew. */
+    void holdRecords() {
+        if (shards().stream().anyMatch(ShardEnds::isObsolete)) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The feed was dropped, or a shard was recovered by force.");
+        }
+        holdsRecords = true;
+    }
+
+    private void releaseRecords() {
+        if (holdsRecords) {
+            holdsRecords = false;
+            partition.wake();
+        }
     }
 
     /** Returns whether a question has been unanswered for so long. */

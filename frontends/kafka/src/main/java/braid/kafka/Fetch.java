@@ -61,6 +61,9 @@ final class Fetch {
         boolean awaitsEnd;
 
         CompletableFuture<?> claiming = CompletableFuture.completedFuture(null);
+        /** Whether it has records that wait for its end. */
+        boolean isWithheld;
+
         boolean isSlow;
         long lastTurn;
         long nextStamp;
@@ -72,7 +75,11 @@ final class Fetch {
         }
 
         boolean isOpening() {
-            return (isSlow && !claiming.isDone()) || awaitsRecords();
+            return (isSlow && !claiming.isDone()) || (isWithheld ? awaitsSlowEnd() : awaitsRecords());
+        }
+
+        boolean awaitsSlowEnd() {
+            return isSlow && place != null && place.isBeingChecked();
         }
 
         boolean awaitsRecords() {
@@ -138,7 +145,7 @@ final class Fetch {
                 work.run();
             }
         } catch (RuntimeException bug) {
-            release(false);
+            release();
             done.completeExceptionally(bug);
         }
     }
@@ -225,7 +232,8 @@ final class Fetch {
                 attempt();
             });
         }
-        if (items.stream().noneMatch(item -> (holdsForEnds && item.awaitsEnd) || item.isOpening())) {
+        if (items.stream()
+                .noneMatch(item -> (holdsForEnds && item.awaitsEnd) || item.isOpening() || item.awaitsSlowEnd())) {
             finish();
         }
     }
@@ -273,9 +281,15 @@ final class Fetch {
             long end = FetchPosition.UNKNOWN;
             if (item.partition != null && item.place != null && item.refusal == null) {
                 try {
+                    item.isWithheld = false;
                     item.partition.read(item.position, item.chunks, encodes);
                     start = item.partition.logStart.offset();
                     end = item.place.endToReport();
+                    if (end == FetchPosition.UNKNOWN && (item.chunks.bytesAtHand() > 0 || item.chunks.isCutShort())) {
+                        item.chunks = new Chunks(0, false);
+                        item.partition.endChecks.holdRecords();
+                        item.isWithheld = true;
+                    }
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }
@@ -303,7 +317,7 @@ final class Fetch {
             gather(true);
             items.forEach(this::noteTurn);
         }
-        release(items.stream().anyMatch(item -> item.chunks.sizeInBytes() > 0));
+        release();
         for (Item item : items) {
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
@@ -323,17 +337,22 @@ final class Fetch {
             call.connection().fetchTurns.onServed(item.name);
         } else if (!item.claiming.isDone()) {
             call.broker().cache.slowOpenings.onMissed(client, item.name, item.claiming);
-        } else if (item.partition != null && item.awaitsRecords()) {
+        } else if (item.partition != null && !item.isWithheld && item.awaitsRecords()) {
             call.broker().cache.slowOpenings.onMissed(client, item.name, item.partition.nextRecords());
+        } else if (item.place != null) {
+            CompletableFuture<Void> check = item.place.takeMissedCheck();
+            if (check != null) {
+                call.broker().cache.slowOpenings.onMissed(client, item.name, check);
+            }
         }
     }
 
-    private void release(boolean withRecords) {
+    private void release() {
         for (Item item : items) {
             Partition partition = item.partition;
             item.partition = null;
             if (partition != null && item.place != null) {
-                item.place.onAnswered(item.chunks.endOr(item.position), withRecords);
+                item.place.onAnswered(item.chunks.endOr(item.position));
                 partition.onAnswered(this, call.connection(), item.place);
             }
         }

@@ -4,36 +4,30 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one consumer is in a partition, and whether it may be told that it is at the end. A node's own idea of the end is
- * only a lower bound, and a client takes an end at its offset to mean that it has read everything. So it is told that
- * only if the shards have confirmed the end since its last rest, and in the second before its fetch.
- *
- * <p>The shards are asked when a fetch arrives, and long before their last answer is too old. The records of a consumer
- * that keeps fetching therefore do not wait for them.
+ * Where one consumer is in a partition, and whether its fetch may be answered there. A node's own idea of the end is
+ * only a lower bound, and a client that has reached the end takes that to mean that it has read everything. So the shards are asked
+ * when a fetch arrives. Until they have answered it gets no end, and no records either: clients would measure those against an old end.
  */
 final class FetchPosition {
     /** Kafka's value for an offset that the broker does not know. */
     static final long UNKNOWN = -1;
 
     private static final long REST_MICROS = 250_000;
-    private static final long REFRESH_MICROS = 500_000;
-    private static final long STALE_MICROS = 1_000_000;
+    private static final long RETRY_MICROS = 500_000;
 
     private final Partition partition;
     private long position = -1;
     private long usedAt;
 
-    /** When the consumer last asked, or was last given records of any partition. */
-    private long activeAt;
-
-    /** When it came back from its last rest or seek. */
+    /** When the consumer came back from its last rest or seek. */
     private long resumedAt;
 
     /** The end must cover all that was acknowledged before this moment. */
     private long neededAsOf;
 
     private boolean isNew = true;
-    private boolean hasRested;
+    private CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> missed = check;
     private long lastAsked;
 
     FetchPosition(Partition partition) {
@@ -57,45 +51,59 @@ final class FetchPosition {
         long now = now();
         boolean hasMoved = from != lastAsked;
         lastAsked = from;
-        hasRested = from != position || now - usedAt >= REST_MICROS;
+        boolean hasRested = from != position || now - usedAt >= REST_MICROS;
         resumedAt = hasRested ? now : resumedAt;
-        // After a long wait in vain the next is likely as long, which leaves time for a fresh answer.
-        neededAsOf = hasRested || now - activeAt >= REST_MICROS ? now : Math.max(neededAsOf, now - STALE_MICROS);
+        neededAsOf = now;
         position = from;
         usedAt = now;
-        activeAt = now;
-        var unused = askForEnd();
-        var unusedToo = partition.logStart.refresh(isNew || hasMoved);
+        check = askForEnd();
+        var unused = partition.logStart.refresh(isNew || hasMoved);
     }
 
     /** Returns the questions to the shards that the coming answer should wait for, if any. */
     @Nullable
     CompletableFuture<Void> awaited() {
-        boolean lacksEnd = (hasRested || isAtEnd()) && !isConfirmed();
-        if (isNew && !partition.logStart.isKnown()) {
-            return CompletableFuture.allOf(askForEnd(), partition.logStart.refresh(true));
+        if (check.isDone() && !isConfirmed()) {
+            check = askForEnd();
         }
-        return lacksEnd ? askForEnd() : null;
+        if (isNew && !partition.logStart.isKnown()) {
+            return CompletableFuture.allOf(check, partition.logStart.refresh(true));
+        }
+        return isConfirmed() ? null : check;
+    }
+
+    boolean isBeingChecked() {
+        return !check.isDone();
+    }
+
+    /** Returns the check that an answer goes without, unless an earlier answer went without it too. */
+    @Nullable
+    CompletableFuture<Void> takeMissedCheck() {
+        if (check.isDone() || !missed.isDone()) {
+            return null;
+        }
+        missed = check;
+        return missed;
     }
 
     long endToReport() {
-        return !isAtEnd() || isConfirmed() ? partition.numbering.offsetAt(partition.end()) : UNKNOWN;
+        return isConfirmed() ? partition.numbering.offsetAt(partition.end()) : UNKNOWN;
     }
 
-    /** Notes what the consumer will ask for next, and whether any partition of the answer had records. */
-    void onAnswered(long next, boolean withRecords) {
+    /** Notes what the consumer will ask for next. */
+    void onAnswered(long next) {
         position = next;
         usedAt = now();
-        activeAt = withRecords ? usedAt : activeAt;
         isNew = false;
     }
 
     private CompletableFuture<Void> askForEnd() {
-        return partition.endChecks.askSince(Math.max(neededAsOf, now() - REFRESH_MICROS), lacksExactEnd());
+        return partition.endChecks.askSince(Math.max(neededAsOf, now() - RETRY_MICROS), lacksExactEnd());
     }
 
     private boolean isConfirmed() {
-        return partition.endChecks.covers(neededAsOf, false) && !lacksExactEnd();
+        return partition.endChecks.covers(neededAsOf, false)
+                && (isAtEnd() ? !lacksExactEnd() : partition.endChecks.isSettled(neededAsOf));
     }
 
     private boolean lacksExactEnd() {

@@ -23,20 +23,27 @@ final class ShardEnds {
     private static final class Question {
         final CompletableFuture<Void> ended = new CompletableFuture<>();
         boolean isExact;
+        long through = Stamps.NONE;
         long sentAt;
+    }
+
+    /** A stream has so many changes, none of them above a stamp. */
+    private record Count(long changes, long stamp) {
+        static final Count NONE = new Count(0, Stamps.NONE);
     }
 
     private final BatchCache cache;
     private final int feed;
     private final int shard;
     private final int recoveries;
-    private final Map<Integer, Long> changesByStream = new HashMap<>();
+    private final Map<Integer, Count> changesByStream = new HashMap<>();
     private long countedThrough = Stamps.NONE;
     private long trimmedThrough = Stamps.NONE;
     private @Nullable Question last;
     private @Nullable Question next;
     private long confirmedAsOf = NEVER;
     private long exactAsOf = NEVER;
+    private boolean isObsolete;
 
     ShardEnds(BatchCache cache, int feed, int shard, int recoveries) {
         this.cache = cache;
@@ -46,11 +53,28 @@ final class ShardEnds {
     }
 
     long changesOf(int stream) {
-        return changesByStream.getOrDefault(stream, 0L);
+        return changesByStream.getOrDefault(stream, Count.NONE).changes;
+    }
+
+    long lastStampOf(int stream) {
+        return changesByStream.getOrDefault(stream, Count.NONE).stamp;
+    }
+
+    boolean hasCountedThrough(long stamp) {
+        return countedThrough >= stamp;
+    }
+
+    long confirmedAsOf() {
+        return confirmedAsOf;
     }
 
     long trimmedThrough() {
         return trimmedThrough;
+    }
+
+    /** Returns whether the last question showed that no count will come, as after a recovery or the feed's drop. */
+    boolean isObsolete() {
+        return isObsolete;
     }
 
     /** Returns whether the counts cover what was acknowledged before a moment. */
@@ -70,6 +94,24 @@ final class ShardEnds {
         return question.ended;
     }
 
+    /** Has the shard close a stamp and count up to it. The partitions that want that in one turn share a question. */
+    CompletableFuture<Void> askThrough(long stamp) {
+        if (hasCountedThrough(stamp)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (last != null && last.through >= stamp && !last.ended.isDone()) {
+            return last.ended;
+        }
+        Question question = next;
+        if (question == null) {
+            question = new Question();
+            next = question;
+            cache.loop.execute(this::askIfDue);
+        }
+        question.through = Math.max(question.through, stamp);
+        return question.ended;
+    }
+
     /** Returns whether a question has been unanswered for so long. */
     boolean isOverdue(long micros) {
         return last != null && !last.ended.isDone() && cache.loop.nowMicros() - last.sentAt >= micros;
@@ -85,21 +127,28 @@ final class ShardEnds {
         question.sentAt = cache.loop.nowMicros();
         Futures.whenDone(
                 cache.loop,
-                cache.broker.own.client.call(new FindEnds(feed, shard, countedThrough, question.isExact)),
+                cache.broker.own.client.call(
+                        new FindEnds(feed, shard, countedThrough, question.isExact, question.through)),
                 ends -> {
-                    if (ends.recoveries() == recoveries) {
+                    isObsolete = ends.recoveries() != recoveries;
+                    if (!isObsolete) {
                         onAnswer(question, ends);
                     }
                     finish(question);
                 },
-                refusal -> finish(question));
+                refusal -> {
+                    isObsolete = !refusal.isRetryable();
+                    finish(question);
+                });
     }
 
     private void onAnswer(Question question, Ends ends) {
         countedThrough = Math.max(countedThrough, ends.stamp());
         trimmedThrough = ends.trimmedThrough();
         for (StreamEnd end : ends.changed()) {
-            changesByStream.merge(end.stream(), end.changes(), Math::max);
+            if (end.changes() > changesOf(end.stream())) {
+                changesByStream.put(end.stream(), new Count(end.changes(), ends.stamp()));
+            }
             cache.onCounted(feed, end.stream(), recoveries);
         }
         confirmedAsOf = question.sentAt;

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The partitions that opened too late for a client's last fetch, but did open. They are slow and not down, so its next fetch waits for them.
+ * The partitions that opened, or confirmed their end, too late for a client's last fetch. They are slow and not down, so its next fetch waits for them.
  * A client that reconnects or rests between its fetches opens them anew each time, and would otherwise never get them.
  */
 final class SlowOpenings {

@@ -101,10 +101,7 @@ final class SimKafkaConsumer {
         }
         if (restsNext) {
             restsNext = false;
-            client.host.loop().schedule(REST_MICROS, () -> {
-                reading.onResumed();
-                poll();
-            });
+            client.host.loop().schedule(REST_MICROS, this::poll);
             return;
         }
         CompletableFuture<String> node =
@@ -144,6 +141,7 @@ final class SimKafkaConsumer {
     }
 
     private CompletableFuture<Void> fetch(String address) {
+        reading.onFetching();
         var asked = new FetchPartition()
                 .setPartition(partition)
                 .setFetchOffset(offset)
@@ -167,7 +165,7 @@ final class SimKafkaConsumer {
             stopped = true;
             return;
         }
-        reading.onEnd(offset, answer.highWatermark());
+        reading.onEnd(answer.highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
             batch.ensureValid();
             for (Record record : batch) {

@@ -107,11 +107,11 @@ final class KafkaFetchesTest extends Story {
 
     /** It has the name that kcat has. */
     @Test
-void soIsNodeRdkafka() {
+    void soIsNodeRdkafka() {
         beginAboveTheNumbersOfJavaScript();
 
         assertThat(errorAt(0, "librdkafka")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
-assertThat(errorAt(0, "kcat")).isEqualTo(Errors.NONE);
+        assertThat(errorAt(0, "kcat")).isEqualTo(Errors.NONE);
     }
 
     /** So kafka-go does without a group, and tells its program nothing. */

@@ -131,7 +131,7 @@ final class KafkaWatermarksTest extends Story {
         network.intercept(null);
     }
 
-    @ExpectedToFail
+    @Test
     void consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer() {
         begin("");
         String key = keyOfStream(1);
@@ -146,13 +146,19 @@ final class KafkaWatermarksTest extends Story {
         save(key);
         pass(1);
 
-        long end = fetch().get(1).highWatermark();
+        PartitionData answer = fetch().get(1);
         network.intercept(null);
-        assertThat(end).as(ExpectedToFail.SYMPTOM).isIn(-1L, 60_001L);
+        assertThat(answer.highWatermark()).isEqualTo(-1);
+        assertThat(FetchResponse.recordsSize(answer))
+                .as("records beyond the end that a client has")
+                .isZero();
+        for (int fetches = 0; fetch().get(1).highWatermark() != 60_001; fetches++) {
+            assertThat(fetches).isLessThan(30);
+        }
     }
 
     /** The records of the first partition keep it busy, while those of the second are slow to reach its node. */
-    @ExpectedToFail
+    @Test
     void busyConsumersEndCoversAllThatWasAcknowledgedBeforeItsFetch() {
         begin("");
         fetch();
@@ -167,7 +173,47 @@ final class KafkaWatermarksTest extends Story {
             }
         }
 
-        assertThat(hidden).as(ExpectedToFail.SYMPTOM).allMatch(records -> records == 0);
+        assertThat(hidden).allMatch(records -> records == 0);
+    }
+
+    /** A shard that lags can still put records before another's acknowledged one. */
+    @Test
+    void endLiesBeyondEachAcknowledgedRecordThoughItsShardsAreNotInStep() {
+        start(6, 2, 20, 1);
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        world.await(send(new long[1]));
+        network.intercept((from, to, envelope, forward) -> forward.accept(
+                envelope,
+                to.equals(leaderOf(1).name())
+                                && cluster.replicasOf(1).stream()
+                                        .anyMatch(node -> node.name().equals(from))
+                        ? 80_000
+                        : 0));
+        writer.write(orders, keyIn(1), "");
+        world.runFor(30_000);
+        save(keyIn(0));
+        maxWaitMillis = 0;
+
+        assertThat(world.await(send(new long[1])).get(0).highWatermark()).isIn(-1L, 2L);
+        network.intercept(null);
+    }
+
+    /** The first partition has records for every fetch. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 300, 1_000})
+    void partitionWhoseEndIsSlowIsNotStarvedByABusyNeighbour(int delayMillis) {
+        begin("");
+        fetch();
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, envelope.message() instanceof ReadEnds ? 1000L * delayMillis : 0));
+        save(keyOfStream(1));
+
+        for (long until = world.nowMicros() + 8000L * delayMillis; offsets[1] == 0; ) {
+            assertThat(world.nowMicros()).isLessThan(until);
+            save(keyOfStream(0));
+            assertThat(fetch().get(1).highWatermark()).isIn(-1L, 1L);
+        }
+        network.intercept(null);
     }
 
     /** librdkafka cannot parse an answer with many short topics that have no partitions. */

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReading {
     private record Delivery(long offset, Write write, long sequence) {}
 
-    /** An offset that the consumer was told is the end, and when it had last begun to fetch after a rest. */
-    private record End(long offset, long resumedAt) {}
+    /** An offset that the consumer was told is the end, and when it had begun that fetch. */
+    private record End(long offset, long fetchedAt) {}
 
     final int feed;
 
@@ -32,7 +32,7 @@ public final class PartitionReading {
     private final List<Delivery> delivered = new ArrayList<>();
     private final Set<End> ends = new LinkedHashSet<>();
     private long highestEnd;
-    private long resumedAt;
+    private long fetchedAt;
     private long refusedOffset = -1;
     private int trimmableAtRefusal;
     private boolean abandoned;
@@ -45,7 +45,7 @@ public final class PartitionReading {
         this.feed = feed;
         this.stream = stream;
         this.openedAt = history.now();
-        this.resumedAt = openedAt;
+        this.fetchedAt = openedAt;
     }
 
     /** The consumer asked for the beginning, when retention can have taken only the run's first so many writes. */
@@ -73,16 +73,16 @@ public final class PartitionReading {
         delivered.add(new Delivery(offset, write, sequence));
     }
 
-    /** The consumer is about to fetch again after a rest. */
-    public void onResumed() {
-        resumedAt = history.now();
+    /** The consumer is about to fetch. */
+    public void onFetching() {
+        fetchedAt = history.now();
     }
 
-    /** A fetch from an offset gave this high watermark. */
-    public void onEnd(long offset, long end) {
+    /** A fetch gave this high watermark. */
+    public void onEnd(long end) {
         highestEnd = Math.max(highestEnd, end % SHIFT_STEP);
-        if (end == offset) {
-            ends.add(new End(offset, resumedAt));
+        if (end >= 0) {
+            ends.add(new End(end, fetchedAt));
         }
     }
 
@@ -162,7 +162,7 @@ public final class PartitionReading {
             saved.stream()
                     .skip(end.offset % SHIFT_STEP)
                     .forEach(write -> require(
-                            write.acknowledgedAt >= end.resumedAt, "A false end hid a change", this, end, write));
+                            write.acknowledgedAt >= end.fetchedAt, "A false end hid a change", this, end, write));
         }
     }
 
