@@ -19,7 +19,7 @@ import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
-import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FindSizeTrim;
 import braid.shard.ShardProtocol.FixStart;
@@ -166,7 +166,7 @@ public final class Locator {
      */
     private CompletableFuture<Located> latest(Feed feed, List<View> views, BitSet shards, Locate request) {
         boolean hasMoved = !request.firstLayout() && feed.layouts().size() > 1;
-        return highest(shards, shard -> new Close(shard, Stamps.NONE))
+        return highest(shards, FindEnd::new)
                 .thenApply(stamp -> hasMoved ? Math.max(stamp, feed.layout().since() + 1) : stamp)
                 .thenCompose(stamp -> closePast(stamp, feed, views, shards).thenApply(epochs -> {
                     Map<Integer, BitSet> merged = new HashMap<>();

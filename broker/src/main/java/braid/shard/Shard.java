@@ -236,20 +236,41 @@ public final class Shard implements StateMachine {
     }
 
     public CompletableFuture<Long> update(List<Registers.Put> puts, RegisterRoom.Limit limit) {
-        return submit(new Update(puts, limit));
+        return puts.isEmpty() && !held && isSparingEntries() ? confirm() : submit(new Update(puts, limit));
     }
 
     /**
      * Commits a new entry at or above a stamp, and returns its stamp. By then this replica has applied all that was
-     * committed before the call, so this is also the way to read the present.
+     * committed before the call, so this is also the way to read the present. On full disks the last entry will do, if
+     * it is high enough.
      */
     public CompletableFuture<Long> close(long stamp) {
         if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
-        return awaitsIntakes && replica.isLeader()
-                ? CompletableFuture.failedFuture(awaitingIntakes())
-                : proposer.wantEntry(stamp);
+        if (awaitsIntakes && replica.isLeader()) {
+            return CompletableFuture.failedFuture(awaitingIntakes());
+        }
+        return stamp <= replica.lastStamp() && isSparingEntries() ? confirm() : proposer.wantEntry(stamp);
+    }
+
+    /** Returns a stamp that no committed change is above. On full disks it is one that needs no entry to be passed, if any is. */
+    CompletableFuture<Long> findEnd() {
+        return close(Stamps.NONE).thenApply(closed -> isSparingEntries() ? Math.max(closed - 1, logs.lastStamp()) : closed);
+    }
+
+    /** Without room for history there is no checkpoint, so every entry stays in the journal. The catalog has no history. */
+    private boolean isSparingEntries() {
+        return id() != Catalog.SHARD && !shards.replicas().fullDisksStalling(id()).isEmpty();
+    }
+
+    private CompletableFuture<Long> confirm() {
+        return replica.confirmLeadership().thenApply(leads -> {
+            if (!leads) {
+                throw shards.leading.notLeader(id());
+            }
+            return closedStamp;
+        });
     }
 
     /** Sees to it that a stamp gets closed, unless an entry that will do so is on its way. */

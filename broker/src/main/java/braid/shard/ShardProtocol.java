@@ -85,7 +85,11 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(62)
     public record Raise(int shard, long stamp) implements Message {}
 
-    /** Commits a new entry at or above a stamp, and answers with its stamp. */
+    /** Asks for a stamp that no committed change is above. */
+    @Tag(78)
+    public record FindEnd(int shard) implements ToShard<Stamped> {}
+
+    /** Does as {@link Shard#close}. */
     @Tag(63)
     public record Close(int shard, long stamp) implements ToShard<Stamped> {}
 

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.FindEnd;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -284,6 +285,7 @@ public final class Shards {
         serve(
                 ReadClosedStamp.class,
                 (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
+        serve(FindEnd.class, (shard, find) -> shard.findEnd().thenApply(Stamped::new));
         serve(Fence.class, Fences::place);
         serve(
                 UpdateRegisters.class,

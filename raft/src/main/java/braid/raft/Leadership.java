@@ -1,5 +1,7 @@
 package braid.raft;
 
+import java.util.function.IntToLongFunction;
+import braid.raft.RaftMessage.Confirmed;
 import braid.raft.RaftMessage.Absent;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Canvass;
@@ -43,6 +45,8 @@ final class Leadership {
 
     private int stuckDiskPause;
     private int ticksWithoutCommit;
+    private long askedRound;
+    private long confirmedRound;
 
     /** Opens the term with an entry, which names the members if they are given. */
     Leadership(
@@ -117,6 +121,14 @@ final class Leadership {
         return index;
     }
 
+    long askForConfirmation() {
+        return ++askedRound;
+    }
+
+    long confirmedRound() {
+        return confirmedRound;
+    }
+
     void wantVoters(List<Integer> voters, List<Integer> notYet) {
         withheld = notYet;
         wantedVoters = voters;
@@ -167,6 +179,8 @@ final class Leadership {
         } else if (body instanceof Compare compare) {
             self.send(node, message.from(), new Compared(self.ancestry.canLead(compare.outline())));
             follower.probe();
+        } else if (body instanceof Confirmed confirmed && message.from() == follower.incarnation()) {
+            follower.onConfirmed(confirmed.round());
         } else if (body instanceof Canvass) {
             follower.probe();
         } else if (body instanceof Inquiry && follower.incarnation() != RaftMessage.ANYONE) {
@@ -217,6 +231,9 @@ final class Leadership {
 
     void flush() {
         advanceCommit();
+        if (confirmedRound < askedRound) {
+            advanceConfirmation();
+        }
         if ((!wantedVoters.isEmpty() || self.members().isInFlux()) && mayChangeMembers()) {
             stepMembers();
         }
@@ -270,19 +287,30 @@ final class Leadership {
     }
 
     private void advanceCommit() {
-        long index = savedByMajority(self.members());
+        long index = reachedByMajority(this::counted);
         if (index > self.commit() && index >= firstIndex) {
             self.commitThrough(index);
             ticksWithoutCommit = 0;
         }
     }
 
-    private long savedByMajority(Members members) {
+    private void advanceConfirmation() {
+        confirmedRound = Math.max(confirmedRound, reachedByMajority(this::confirmedBy));
+        followers.forEach(follower -> follower.askToConfirm(askedRound));
+    }
+
+    private long confirmedBy(int node) {
+        Progress follower = follower(node);
+        return node == self.node ? askedRound : follower != null && follower.isTrusted() ? follower.confirmed() : 0;
+    }
+
+    private long reachedByMajority(IntToLongFunction reachedBy) {
+        Members members = self.members();
         long best = 0;
         for (int voter : members.voters()) {
-            long index = counted(voter);
-            if (index > best && members.hasMajority(other -> counted(other) >= index)) {
-                best = index;
+            long reached = reachedBy.applyAsLong(voter);
+            if (reached > best && members.hasMajority(other -> reachedBy.applyAsLong(other) >= reached)) {
+                best = reached;
             }
         }
         return best;

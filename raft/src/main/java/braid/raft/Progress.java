@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.raft.RaftMessage.Confirm;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +39,10 @@ final class Progress {
     private boolean sentInTouch;
     private boolean sentLately;
     private boolean noticeDue;
+
+    private long confirmed;
+    /** The round that it has been asked to confirm in this tick. */
+    private long asked;
 
     /** Starts by assuming that the follower has the log so far. */
     Progress(ReplicaState self, int node) {
@@ -131,6 +136,21 @@ final class Progress {
         }
     }
 
+    long confirmed() {
+        return confirmed;
+    }
+
+    void onConfirmed(long round) {
+        confirmed = Math.max(confirmed, round);
+    }
+
+    void askToConfirm(long round) {
+        if (round > Math.max(asked, confirmed) && isUsable()) {
+            asked = round;
+            self.send(node, incarnation, new Confirm(round));
+        }
+    }
+
     void probe() {
         probeDue = true;
     }
@@ -139,6 +159,7 @@ final class Progress {
         // A commit waits for the next append, but not if none has gone out for a whole tick.
         noticeDue = !sentLately;
         sentLately = false;
+        asked = 0;
         installPause = Math.max(0, installPause - 1);
         if (!probing && trusted && saved >= sent) {
             ticksWaited = 0;

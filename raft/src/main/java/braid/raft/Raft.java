@@ -1,5 +1,7 @@
 package braid.raft;
 
+import braid.raft.RaftMessage.Confirmed;
+import braid.raft.RaftMessage.Confirm;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -290,6 +292,15 @@ public final class Raft {
         return requireNonNull(leadership).append(stamp, payload, null, null);
     }
 
+    /** Asks the voters whether this replica still leads, and returns the number to wait for in {@link #confirmedRound}. */
+    public long askForConfirmation() {
+        return requireNonNull(leadership).askForConfirmation();
+    }
+
+    public long confirmedRound() {
+        return leadership == null ? 0 : leadership.confirmedRound();
+    }
+
     /** Records the state after a committed entry, unless a later checkpoint has been installed. */
     public void checkpoint(long index, Bytes state) {
         self.checkpoint(index, state);
@@ -450,6 +461,8 @@ public final class Raft {
             leadIfElected();
         } else if (body instanceof Compared) {
             self.compared = true;
+        } else if (body instanceof Confirm confirm && isTrusted() && self.compared) {
+            self.send(node, message.from(), new Confirmed(confirm.round()));
         } else if (body instanceof Resign) {
             loseLeaderIf(node);
         } else if (body instanceof TakeOver takeOver && mayTakeOver()) {

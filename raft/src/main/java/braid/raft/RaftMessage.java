@@ -142,6 +142,13 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     @Tag(19)
     public record Compared(boolean sameHistory) implements Body {}
 
+    /** The leader asks whether the receiver is still in its term, which takes no room on a disk. */
+    @Tag(24)
+    public record Confirm(long round) implements Body {}
+
+    @Tag(25)
+    public record Confirmed(long round) implements Body {}
+
     /**
      * Carries some of an {@link Install} that is too large for one message. A replica sees only the whole.
      *

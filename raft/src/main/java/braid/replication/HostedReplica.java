@@ -1,5 +1,7 @@
 package braid.replication;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static braid.model.Invariants.check;
 
 import braid.link.Futures;
@@ -41,6 +43,8 @@ final class HostedReplica implements Replica {
         }
     }
 
+    private record Confirmation(long term, long round, long index, CompletableFuture<Boolean> result) {}
+
     private record Fetch(Checkpoint checkpoint, int fromNode) {}
 
     private final int shard;
@@ -49,6 +53,7 @@ final class HostedReplica implements Replica {
     private final ReplicaIo io;
     private final Raft raft;
     private final StateMachine machine;
+    private final Queue<Confirmation> confirmations = new ArrayDeque<>();
     private Standing standing;
     private long termLed;
     private long applied;
@@ -194,6 +199,7 @@ final class HostedReplica implements Replica {
             standing = now;
             machine.onStatusChanged();
         }
+        settleConfirmations();
     }
 
     void onSyncStarted() {
@@ -223,6 +229,7 @@ final class HostedReplica implements Replica {
             if (!standing.holdsFor(this)) {
                 machine.onStatusChanged();
             }
+            settleConfirmations();
         });
         return raft.remove();
     }
@@ -309,6 +316,26 @@ final class HostedReplica implements Replica {
         check(payload.length() <= MAX_BYTES, "An entry is too large", shard, payload);
         node.commits().onEntriesFrom(node.self());
         return drive(raft -> raft.propose(stamp, payload));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmLeadership() {
+        if (!isLeader()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        confirmations.add(new Confirmation(term(), drive(Raft::askForConfirmation), raft.log().lastIndex(), result));
+        return result;
+    }
+
+    private void settleConfirmations() {
+        for (Confirmation next = confirmations.peek(); next != null; next = confirmations.peek()) {
+            boolean leads = isLeader() && next.term == term();
+            if (leads && (next.round > raft.confirmedRound() || next.index > applied)) {
+                return;
+            }
+            confirmations.remove().result.complete(leads);
+        }
     }
 
     /** Does as {@link #drive}, for a call with no result. */

@@ -57,6 +57,12 @@ public interface Replica {
      */
     long propose(long stamp, Bytes payload);
 
+    /**
+     * Completes, as an empty entry would, once the whole log is applied and a trusted majority has since shown that this
+     * replica still leads. It writes nothing. The result is false if the leadership ends first.
+     */
+    CompletableFuture<Boolean> confirmLeadership();
+
     /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */
     CompletableFuture<Void> checkpoint(long index, Bytes state);
 

@@ -38,6 +38,7 @@ class ModelTest {
         "NEWEST_LOG_DECIDES,    ANOTHER_OUT, 3, 1, 0, 1, service does not return without the absent voter",
         "ABSENT_NOT_AWAITED,    ONE_OUT,     3, 1, 0, 1, service does not return without the absent voter",
         "LEARNER_STANDS,        ALL_IN,      3, 2, 3, 1, service does not return with all nodes up",
+        "ONLY_THE_TRUSTED_CONFIRM, ALL_IN,   3, 2, 2, 1, a read misses a committed entry",
         "ONE_LOST_DISK,         ONE_OUT,     3, 1, 0, 2, ''"
     })
     void eachRuleIsNeeded(Rule rule, Start start, int nodes, int terms, int entries, int restarts, String broken) {

@@ -277,6 +277,27 @@ final class Protocol {
         }
     }
 
+    /** Returns whether some leader could have a read confirmed now, without an entry, though its log lacks a commit. */
+    boolean confirmsAnOldLog(State state) {
+        for (int leader = 0; leader < state.size(); leader++) {
+            Node node = state.node(leader);
+            Log log = state.appendedIn(node.term);
+            if (node.phase != Phase.LEADING || node.commit == 0 || log.holds(state.committed)) {
+                continue;
+            }
+            int confirmers = 0;
+            for (int other = 0; other < state.size(); other++) {
+                Node each = state.node(other);
+                boolean counts = each.trusted || !follows(Rule.ONLY_THE_TRUSTED_CONFIRM);
+                confirmers |= counts && each.term <= node.term ? only(other) : 0;
+            }
+            if (node.commit == log.index && isQuorum(confirmers, log.config, Rule.BOTH_SAVE)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void checkLeaders(State state) {
         for (int term = state.committed.term; term < state.appended.length; term++) {
             if (state.appended[term] != null && !state.appended[term].holds(state.committed)) {

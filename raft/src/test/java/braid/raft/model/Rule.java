@@ -30,6 +30,8 @@ enum Rule {
     MAJORITY_SAVES_THE_TERM,
     /** A voter whose disk is stuck may stand, with such a vote of its own. */
     STUCK_VOTER_STANDS,
+    /** A leader that reads the present without an entry counts only trusted voters. */
+    ONLY_THE_TRUSTED_CONFIRM,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }

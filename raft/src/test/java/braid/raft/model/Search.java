@@ -73,6 +73,9 @@ public final class Search {
         if (failure.get() != null) {
             return;
         }
+        if (model.protocol.confirmsAnOldLog(visit.state)) {
+            fail("a read misses a committed entry", visit.story());
+        }
         String broken = Healing.check(model.protocol, visit.state);
         if (broken != null) {
             fail(broken, visit.story() + "\nand the faults end");

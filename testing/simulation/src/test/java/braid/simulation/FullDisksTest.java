@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.client.ReadOptions;
+import braid.client.Start;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Policy;
@@ -79,6 +82,54 @@ class FullDisksTest extends Story {
         assertThat(writer.isDone()).isFalse();
         full.forEach(node -> node.host.disk().makeRoom());
         assertThat(await(writer::isDone)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void readsOfThePresentTakeNoRoomOnFullDisks() {
+        var groups = cluster.operator.groups();
+        world.await(groups.checkpoints("team", "changes", Start.earliest()));
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        List<Long> logEnds = new ArrayList<>();
+
+        for (int poll = 0; poll < 20; poll++) {
+            assertThat(readToEnd(reader(0)).changes).hasSize(20);
+            assertThat(read(ReadOptions.feed("orders").from(Start.latest()).untilNow())).isEmpty();
+            assertThat(world.await(groups.show("team")).streams().get(0).lag().changes()).isEqualTo(20);
+            logEnds.add(IntStream.range(0, 3)
+                    .mapToLong(shard -> leaderOf(shard).node().shards().replicas().status(shard).lastIndex())
+                    .sum());
+        }
+
+        assertThat(logEnds.subList(2, 20)).containsOnly(logEnds.get(1));
+    }
+
+    @Test
+    void aFullLeaderThatIsCutOffDoesNotTellThePresent() {
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        SimNode leader = leaderOf(0);
+        cutFromPeers(leader);
+
+        assertRefused(ErrorCode.NOT_LEADER, () -> world.await(SimCluster.shardOn(leader, 0).close(0)));
+    }
+
+    @Test
+    void pagesWithoutAWaitGoOnAndMissNoLaterWrite() {
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+        var http = new TwoStreamWorker(this);
+        String poll = "GET /v1/tables/orders/changes?wait=0s&from=";
+        String cursor = "latest";
+
+        for (int i = 0; i < 20; i++) {
+            cursor = http.call(poll + cursor, "").required("cursor").asText();
+        }
+        assertThat(http.call(poll + cursor + "&until_now=true", "").required("finished").asBoolean()).isTrue();
+
+        cluster.nodes.forEach(node -> node.host.disk().makeRoom());
+        save(20, i -> "key" + i);
+        assertThat(http.call(poll + cursor, "").required("changes")).hasSize(20);
     }
 
     private List<String> reasonsNotReady(SimNode node) {
