@@ -1,6 +1,6 @@
 # A flood that fills the links between nodes stops all writes
 
-**Found by** the simulation, in a search for library writers that starve. It is **still open**, and real nodes have it too.
+**Found by** the simulation, in a search for library writers that starve. Real nodes had it too.
 
 **How it showed.** Three nodes could each send 3 MB a second, and 80 writers of the library sent values of 100 KB. They saved 38 in the first 13 s and none in the next 70, and a small write
 to another table waited all that time. There were 20 elections. With slow disks in place of slow links, 80 writers were served evenly.
@@ -21,7 +21,7 @@ In 5 s of the jam the nodes sent each other about 35 MB of batches and 25 KB of 
 
 The simulated network is harsher than a real one in that it shows no bytes of a message before the last. That is not the cause: its links stayed open during the jam, and `Contact` counts whole messages on real nodes too.
 
-**Fix.** Two small ones were tried in the simulation, and neither was kept.
+**First attempts.** Two small ones were tried in the simulation, and neither was kept.
 
 | Attempt | Of 400 values, saved in a minute at 1 MB a second | At 3 |
 | --- | --- | --- |
@@ -30,6 +30,14 @@ The simulated network is harsher than a real one in that it shows no bytes of a 
 | A proxy refuses large batches while an echo has waited 0.1 s | 0 | 6 |
 | Both | 11 | 37 |
 
-A cure probably needs a connection of their own for Raft's heartbeats and votes, or a window for passed-on batches that follows their delay. Every write or election would go through either, and there was no time to test that.
+**Fix.** `Contact` counts no silence while other data pours in from the node, since the heartbeat is queued behind it. That ended the lost leaders, but batches still came late and were sent again.
+So a proxy also keeps a window of large batches for each node (`ForwardWindow`), which shrinks once they queue for over 0.2 s.
 
-**Test.** The known issue `KnownIssuesTest.aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes`. It passes with 5 writers instead of 100.
+On three real nodes at 24 Mbit/s, one run each: before, 16 of 400 values were saved in a minute and the small write was not. After, all were saved within 15 s, and the small write in 3.8 s.
+
+**The simulation was wrong in two ways,** and with them the small write still took 27 s. It showed no bytes of a slow message before the last. And `SlowUplink` slowed a long message by every flow that was busy when it began, though
+a hundred short refusals are gone in 2 ms. Both are changed, the second also for the fault switch of real nodes. With both changes, the test still fails without the fix.
+
+**Cost.** One small request for each 256 KiB of large batches that a proxy passes on, at most. After a stall of 0.2 s some large batches are told to wait. A leader behind a narrow, busy link is no longer given up as silent, only as slow. Throughput was not measured.
+
+**Test.** `NarrowLinksTest`.

@@ -42,6 +42,8 @@ final class ForwardQueue {
     /** By node, the bytes of small batches that have come since its link became full. */
     private final Int2IntCounterMap overdrawn = new Int2IntCounterMap(0);
 
+    private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
+
     /**
      * Makes a way on.
      *
@@ -104,27 +106,31 @@ final class ForwardQueue {
         if (link.isWritable()) {
             overdrawn.remove(node);
         }
-        Batch.inMessages(
-                link.isWritable() ? batches : keepSmall(node, batches),
-                MESSAGE_BYTES,
-                part -> link.send(envelope.apply(part)));
+        ForwardWindow window = windows.computeIfAbsent(node, key -> new ForwardWindow(context.loop()));
+        Batch.inMessages(admitted(node, link, window, batches), MESSAGE_BYTES, part -> link.send(envelope.apply(part)));
+        window.onSent(link);
     }
 
     /** A full link still takes some small batches, so that one writer's large ones do not keep out everybody's. */
-    private List<Batch> keepSmall(int node, List<Batch> batches) {
-        // Writers that are refused together must not come back together.
-        int retryMillis = context.loop().random().nextInt(RETRY_MILLIS, 5 * RETRY_MILLIS);
-        BraidException slow =
-                new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.", retryMillis);
-        List<Batch> kept = new ArrayList<>();
+    private List<Batch> admitted(int node, Link link, ForwardWindow window, List<Batch> batches) {
+        boolean writable = link.isWritable();
+        List<Batch> kept = new ArrayList<>(batches.size());
         for (Batch batch : batches) {
             int bytes = batch.changes().length();
-            if (bytes <= SMALL_BATCH_BYTES && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES) {
+            if (bytes <= SMALL_BATCH_BYTES
+                    ? writable || overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES
+                    : writable && (node == context.self() || window.admit(bytes))) {
                 kept.add(batch);
             } else {
-                refusals.accept(Ack.refusing(batch, slow));
+                refusals.accept(Ack.refusing(batch, slowToTake(node)));
             }
         }
         return kept;
+    }
+
+    /** Writers that are refused together must not come back together. */
+    private BraidException slowToTake(int node) {
+        int retryMillis = context.loop().random().nextInt(RETRY_MILLIS, 5 * RETRY_MILLIS);
+        return new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.", retryMillis);
     }
 }

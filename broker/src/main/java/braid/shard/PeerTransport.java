@@ -19,6 +19,11 @@ record PeerTransport(Peers peers) implements Transport {
     }
 
     @Override
+    public boolean isArriving(int node) {
+        return peers.links().receivesBulkFrom(node);
+    }
+
+    @Override
     public boolean isGone(int node) {
         return peers.isGone(node);
     }

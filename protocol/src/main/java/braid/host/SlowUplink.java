@@ -43,8 +43,9 @@ public final class SlowUplink {
             delay += random.nextDouble() < lossShare ? RETRANSMIT_MICROS : 0;
         }
         if (bytesPerSecond > 0) {
+            // A flow that is done within a packet's time takes no share from a long message.
             long rivals = flows.values().stream()
-                    .filter(other -> other != flow && other.busyUntil > now)
+                    .filter(other -> other != flow && other.busyUntil > now + PACKET_MICROS)
                     .count();
             flow.busyUntil = Math.max(now, flow.busyUntil) + bytes * (1 + rivals) * 1_000_000 / bytesPerSecond;
             delay += flow.busyUntil - now;

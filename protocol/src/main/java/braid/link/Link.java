@@ -38,6 +38,9 @@ public final class Link {
 
     private static final int MANY_OF_A_TYPE = 16;
 
+    /** More in one sweep than echoes and pings take. */
+    private static final int BULK_BYTES = 1024;
+
     private record Call(long number, CompletableFuture<Message> reply, long deadline, boolean endsInDoubt) {}
 
     final Connection.Listener listener = new Events();
@@ -64,6 +67,7 @@ public final class Link {
     private int requestsOpen;
     private boolean heard;
     private long bytesRead;
+    private boolean receivesBulk;
 
     Link(Links links, String name, boolean dialled, int expected, Hello greeting, Function<Link, Liveness> liveness) {
         this.links = links;
@@ -245,10 +249,15 @@ public final class Link {
         long read = requireNonNull(connection).bytesRead();
         boolean anyInput = heard || read > bytesRead;
         heard = false;
+        receivesBulk = read - bytesRead >= BULK_BYTES;
         bytesRead = read;
         if (closed == null) {
             liveness.sweep(anyInput);
         }
+    }
+
+    boolean receivesBulk() {
+        return receivesBulk;
     }
 
     void expireCalls(long now) {

@@ -107,6 +107,11 @@ public final class Links {
         List.copyOf(open).forEach(Link::review);
     }
 
+    /** Returns whether data is pouring in on a link that a node has dialled, so that what it has sent since must queue. */
+    public boolean receivesBulkFrom(int node) {
+        return open.stream().anyMatch(link -> link.receivesBulk() && link.node() == node && !link.isDialled());
+    }
+
     public int count() {
         return open.size();
     }

@@ -138,7 +138,8 @@ final class Contact {
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
         messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
-        if (echo != 0 && ++ticksSinceHeard >= SILENT_TICKS) {
+        boolean isQueued = ticksSinceHeard > HEARTBEAT_TICKS && echo != 0 && transport.isArriving(node);
+        if (echo != 0 && !isQueued && ++ticksSinceHeard >= SILENT_TICKS) {
             lose();
         }
     }

@@ -9,6 +9,11 @@ public interface Transport {
     /** Returns false while so much is queued for a node that entries should wait. */
     boolean isWritable(int node);
 
+    /** Returns whether other bytes of a node's are arriving, behind which its next message may be waiting. */
+    default boolean isArriving(int node) {
+        return false;
+    }
+
     /** Returns whether a node's process is known to have ended, and not just to be silent. */
     default boolean isGone(int node) {
         return false;

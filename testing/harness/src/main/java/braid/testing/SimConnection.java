@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** One end of a simulated connection, with what it has sent that has not arrived. Messages travel encoded. */
 final class SimConnection implements Connection {
 
+    private static final int PACKET_BYTES = 1500;
+
     /** Whatever is sent in one instant arrives in one, unless the uplink is slow. */
-    private record Packet(long sentAt, long dueAt, List<Runnable> arrivals) {}
+    private record Packet(long sentAt, long dueAt, int slowBytes, List<Runnable> arrivals) {}
 
     private final SimNetwork network;
     private final World world;
@@ -31,6 +33,8 @@ final class SimConnection implements Connection {
     private boolean transmitting;
     private boolean writable = true;
     private long unreadBytes;
+    private long deliveredBytes;
+    private long deliveredAt;
 
     SimConnection(SimNetwork network, SimProcess process) {
         this.network = network;
@@ -48,6 +52,7 @@ final class SimConnection implements Connection {
         if (target.acceptor(address) != null) {
             enqueue(
                     0,
+0,
                     () -> far.listener =
                             requireNonNull(target.acceptor(address)).apply(far));
         } else if (target.host.isPowered()) {
@@ -74,6 +79,11 @@ final class SimConnection implements Connection {
     @Override
     public boolean isWritable() {
         return writable;
+    }
+
+    @Override
+    public long bytesRead() {
+        return other().deliveredBytes + other().bytesOfNextMessage();
     }
 
     @Override
@@ -128,7 +138,7 @@ final class SimConnection implements Connection {
         world.record(frame.checksum());
         unreadBytes += frame.length();
         writable &= unreadBytes < network.bufferBytes();
-        enqueue(network.hindranceMicros(process.host, other().process.host, this, frame.length()), () -> {
+        enqueue(network.hindranceMicros(process.host, other().process.host, this, frame.length()), frame.length(), () -> {
             onRead(frame.length());
             Listener receiver = other().listener;
             if (receiver != null) {
@@ -137,8 +147,22 @@ final class SimConnection implements Connection {
         });
     }
 
+    /** Through a slow uplink a message arrives bit by bit, as on a real socket. */
+    private long bytesOfNextMessage() {
+        Packet next = inFlight.peek();
+        if (next == null || next.slowBytes <= PACKET_BYTES || network.isCut(process.host, other().process.host)) {
+            return 0;
+        }
+        long began = Math.max(next.sentAt, deliveredAt);
+        long now = world.nowMicros();
+        long bytes = now >= next.dueAt ? next.slowBytes : next.slowBytes * (now - began) / (next.dueAt - began);
+        return bytes - bytes % PACKET_BYTES;
+    }
+
     private void onRead(int bytes) {
         unreadBytes -= bytes;
+        deliveredBytes += bytes;
+        deliveredAt = world.nowMicros();
         if (!writable && unreadBytes <= network.bufferBytes() / 4) {
             writable = true;
             process.execute(() -> {
@@ -152,7 +176,7 @@ final class SimConnection implements Connection {
     private void hangUp(String reason) {
         if (sending) {
             sending = false;
-            enqueue(0, () -> other().onHungUp(reason));
+            enqueue(0, 0, () -> other().onHungUp(reason));
             retireIfDone();
         }
     }
@@ -166,14 +190,14 @@ final class SimConnection implements Connection {
     }
 
     /** Has something happen in the other process, after all that was sent before. */
-    private void enqueue(long extraMicros, Runnable arrival) {
+    private void enqueue(long extraMicros, int bytes, Runnable arrival) {
         if (swallowing) {
             return;
         }
         long now = world.nowMicros();
         if (inFlight.isEmpty() || inFlight.getLast().sentAt != now || extraMicros > 0) {
             long latency = network.latencyMicros(process.host, other().process.host);
-            inFlight.add(new Packet(now, now + latency + extraMicros, new ArrayList<>(2)));
+            inFlight.add(new Packet(now, now + latency + extraMicros, extraMicros > 0 ? bytes : 0, new ArrayList<>(2)));
             process.packetsOnTheirWay++;
         }
         inFlight.getLast().arrivals.add(arrival);

@@ -146,26 +146,6 @@ class KnownIssuesTest extends Story {
                 .isLessThan(8);
     }
 
-    @ExpectedToFail
-    void aSmallWriteIsSavedBesideAFloodThatFillsTheLinksBetweenNodes() {
-        start(new Plan(3, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
-        cluster.createTable("quiet", 20, "");
-        cluster.nodes.forEach(node -> network.hinder(node.name(), 0, 3_000_000));
-        String value = world.noise(100_000);
-        for (int i = 0; i < 100; i++) {
-            var flood = cluster.client(cluster.newHost("flood")).writer();
-            for (int write = 0; write < 4; write++) {
-                var unused = flood.put("orders", keyIn(write % 2), value);
-            }
-        }
-        pass(5);
-
-        var small = cluster.operator.writer().put("quiet", "key", "value");
-        pass(20);
-
-        assertThat(small).as(SYMPTOM).isCompleted();
-    }
-
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
         return cluster.operator.call(new Produce(section, List.of(batch)));
     }
