@@ -40,6 +40,9 @@ public interface Environment {
     /** Returns whether another node has said that its disk is full. */
     boolean isDiskFull(int node);
 
+    /** Returns whether this disk is merely slow, and that of another node has lately been slow too. */
+    boolean isDiskAsSlow(int node);
+
     /**
      * Returns whether a follower has room on its disk for entries, and if so counts them.
      *

@@ -221,7 +221,7 @@ final class Leadership {
         stuckDiskPause = Math.max(0, stuckDiskPause - 1);
         if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
             stuckDiskPause = STUCK_DISK_RETRY_TICKS;
-            transferToBestOf(self.members().voters());
+            transferToBestOf(self.members().voters().stream().filter(node -> !self.environment.isDiskAsSlow(node)).toList());
         } else if (!self.members().isPresent(self.node)) {
             transferToBestOf(self.members().voters());
         } else if (!wantedVoters.isEmpty() && isLastToLeave()) {

@@ -59,6 +59,7 @@ final class Contact {
     private long token;
     private boolean wanted;
     private boolean ownDiskFull;
+    private boolean ownDiskSlow;
     private boolean messageDue;
     private long ledAt = Long.MIN_VALUE / 2;
     private long leisureBegan = Long.MIN_VALUE / 2;
@@ -79,6 +80,7 @@ final class Contact {
     private boolean wantsUs;
     private boolean reachable;
     private boolean diskFull;
+    private boolean diskSlow;
     private int ticksSinceHeard;
 
     Contact(
@@ -123,7 +125,12 @@ final class Contact {
         return reachable && diskFull;
     }
 
-    void setOwnDiskFull(boolean full) {
+    boolean isDiskSlow() {
+ return diskSlow;
+ }
+
+    void setOwnDisk(boolean full, boolean slow) {
+ ownDiskSlow = slow;
         messageDue |= reachable && full != ownDiskFull;
         ownDiskFull = full;
     }
@@ -187,6 +194,7 @@ final class Contact {
         echo = message.token();
         wantsUs = message.wanted();
         diskFull = message.diskFull();
+        diskSlow = message.diskSlow();
         remembersUs = message.remembers();
         reachable = admitted && answers;
         told |= answers && message.heard() > newsAfter;
@@ -288,7 +296,7 @@ final class Contact {
                     ownDiskFull,
                     received,
                     told ? List.of() : toTell.get(),
-                    admitted && remembered == incarnation);
+                    admitted && remembered == incarnation, ownDiskSlow);
             outbox = new ArrayList<>();
             outboxBytes = 0;
             messageDue = false;

@@ -113,9 +113,9 @@ final class Contacts {
         all.forEach(Contact::hurry);
     }
 
-    void flush(boolean ownDiskFull) {
+    void flush(boolean ownDiskFull, boolean ownDiskSlow) {
         for (Contact contact : all) {
-            contact.setOwnDiskFull(ownDiskFull);
+            contact.setOwnDisk(ownDiskFull, ownDiskSlow);
             contact.flush();
         }
     }

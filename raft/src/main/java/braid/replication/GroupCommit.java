@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommit {
     private static final int STUCK_TICKS = 20;
     private static final int HUNG_TICKS = 50;
+    private static final int LONGEST_SLOW_SYNC_TICKS = 100;
+    private static final int SLOWNESS_REMEMBERED_TICKS = 600;
 
     /** The replicas, as far as syncs concern them. */
     interface Listener {
@@ -44,6 +46,7 @@ final class GroupCommit {
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
+    private int slowTicksLeft;
     private boolean isHistoryHung;
     private long syncStartedAt;
     private long slowestSync;
@@ -123,6 +126,15 @@ final class GroupCommit {
         return isFull() || ticksSyncing >= STUCK_TICKS || isHistoryHung;
     }
 
+    boolean wasSlowLately() {
+        return slowTicksLeft > 0;
+    }
+
+    /** Returns whether all that is wrong with the disk, if anything, is a sync of a few seconds. */
+    boolean isAtWorstSlow() {
+        return !isFull() && !isHistoryHung && ticksSyncing < LONGEST_SLOW_SYNC_TICKS;
+    }
+
     boolean isHung() {
         return (ticksSyncing >= HUNG_TICKS || isHistoryHung) && !isFull();
     }
@@ -135,6 +147,7 @@ final class GroupCommit {
 
     void tick() {
         ticksSyncing = syncing ? ticksSyncing + 1 : 0;
+        slowTicksLeft = ticksSyncing >= STUCK_TICKS ? SLOWNESS_REMEMBERED_TICKS : Math.max(0, slowTicksLeft - 1);
         isHistoryHung = freeSpace.isHung();
     }
 

@@ -127,6 +127,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public boolean isDiskAsSlow(int other) {
+        return node.commits().isAtWorstSlow() && node.contacts().get(other).isDiskSlow();
+    }
+
+    @Override
     public boolean admitEntries(Members members, long bytes, boolean behind) {
         return node.room().admit(shard, members, bytes, behind);
     }

@@ -518,7 +518,7 @@ public final class Replicas {
         if (hasAskedSincePause()) {
             all.forEach(HostedReplica::flushLog);
         }
-        contacts.flush(isDiskFull());
+        contacts.flush(isDiskFull(), commits.wasSlowLately());
         commits.flush();
         applier.applyAll(all);
         all.forEach(HostedReplica::flushMachine);

@@ -24,6 +24,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
      * @param heard the {@code sequence} of the receiver's last message, if there is an {@code echo}
      * @param processes those of the nodes that the sender deals with, until it knows that the receiver has them
      * @param remembers whether the sender has saved that the process which it hears runs as the receiver's node
+     * @param diskSlow whether one of the sender's syncs has lately taken very long
      */
     @Tag(80)
     public record PeerMessage(
@@ -36,7 +37,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             boolean diskFull,
             long heard,
             List<KnownProcess> processes,
-            boolean remembers)
+            boolean remembers, boolean diskSlow)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
             @Override
@@ -51,6 +52,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeSigned(message.heard());
                 Records.writeList(out, KnownProcess.class, message.processes());
                 out.writeByte(message.remembers() ? 1 : 0);
+out.writeByte(message.diskSlow() ? 1 : 0);
             }
 
             @Override
@@ -65,7 +67,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                         in.readByte() != 0,
                         in.readSigned(),
                         Records.readList(in, KnownProcess.class),
-                        in.readByte() != 0);
+                        in.readByte() != 0, in.readByte() != 0);
             }
         };
     }

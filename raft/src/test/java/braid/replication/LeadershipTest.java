@@ -137,6 +137,18 @@ class LeadershipTest {
     }
 
     @Test
+    void leadershipDoesNotGoRoundAmongDisksThatAreAllSlow() {
+        List.of(A, B, C).forEach(node -> cluster.host(node).disk().setSyncTime(Duration.ofSeconds(3)));
+        cluster.keepWriting(100, 3_000_000);
+        cluster.run(20_000);
+        long term = cluster.status(A).term();
+
+        cluster.run(300_000);
+
+        assertThat(cluster.status(A).term()).isEqualTo(term);
+    }
+
+    @Test
     void slowDisksStillElect() {
         List.of(A, B, C).forEach(node -> cluster.host(node).disk().setSyncTime(Duration.ofMillis(900)));
         cluster.kill(A);

@@ -56,6 +56,6 @@ final class HandBackTest extends Story {
                         all.diskFull(),
                         all.heard(),
                         all.processes(),
-                        all.remembers()));
+                        all.remembers(), all.diskSlow()));
     }
 }
