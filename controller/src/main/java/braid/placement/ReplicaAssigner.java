@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.metadata.ConsentWait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -90,7 +91,7 @@ public final class ReplicaAssigner {
                         Set<Copy> stalled = stalls.find(
                                 catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node) && census.canSave(node),
+                                node -> census.isUp(node) && census.canSave(node) && ConsentWait.of(catalog, node) == null,
                                 shard -> canBeCopied(shard, census),
                                 stalled);
                     })

@@ -70,6 +70,21 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("second")));
     }
 
+    /** A supervisor starts such a node again and again, so it is up for moments. */
+    @Test
+    void noShardIsMovedToANodeThatIsListedAsWaitingForOne() {
+        cluster.start(3);
+        cluster.awaitStatus(status -> status.nodes().size() == 4);
+        var context = cluster.node(3).context();
+        cluster.await(new ConsentWaits(3, context.loop(), context.leaders(), context.catalog()).report(List.of(0)));
+
+        cluster.runFor(7_000);
+        assertThat(cluster.copy(0).holdings()).noneMatch(holding -> holding.nodes().contains(3));
+
+        cluster.runFor(10_000);
+        assertThat(cluster.copy(0).holdings()).anyMatch(holding -> holding.nodes().contains(3));
+    }
+
     @Test
     void aFileThatWasLeftBeforeTheNodeHadStoppedIsNone() {
         cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
