@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.protocol.AdminProtocol.DropFeed;
+import braid.link.Request;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
@@ -42,6 +45,26 @@ final class LateAdminRequestsTest extends Story {
                 "POST /v1/feeds", "{\"name\": \"billing\", \"tables\": [\"orders\"]}", () -> admin.dropFeed("billing"));
 
         assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
+    }
+
+    @ExpectedToFail
+    void aRequestThatHasTimedOutTakesNoEffectLater() {
+        List<Request<?>> withheld = new ArrayList<>();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DropFeed drop) {
+                withheld.add(drop);
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        var dropped = admin.dropFeed("billing");
+        pass(180);
+        assertThat(dropped).isCompletedExceptionally();
+        network.intercept(null);
+
+        world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
+
+        assertThat(world.await(admin.list()).stream().map(Feed::name)).as(ExpectedToFail.SYMPTOM).contains("billing");
     }
 
     /** The pause is too short for the node to send all its clients away. */
