@@ -33,7 +33,7 @@ class FullClusterTest {
                 cluster.runFor(50);
             }
         }
-        assertThat(cluster.status().nodes()).anyMatch(NodeStatus::diskFull);
+        cluster.awaitStatus(status -> status.nodes().stream().anyMatch(NodeStatus::diskFull));
         List<String> files = cluster.host(0).disk().list("history.");
 
         cluster.await(cluster.admin.changeSettings(
