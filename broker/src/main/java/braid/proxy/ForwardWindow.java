@@ -1,8 +1,8 @@
 package braid.proxy;
 
-import braid.peer.PeerProtocol.ReadClock;
 import braid.host.Loop;
 import braid.link.Link;
+import braid.peer.PeerProtocol.ReadClock;
 
 /**
  * How much of large batches may go to one node. On a narrow link they would otherwise queue until they are late, and their

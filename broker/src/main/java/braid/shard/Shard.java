@@ -256,12 +256,14 @@ public final class Shard implements StateMachine {
 
     /** Returns a stamp that no committed change is above. On full disks it is one that needs no entry to be passed, if any is. */
     CompletableFuture<Long> findEnd() {
-        return close(Stamps.NONE).thenApply(closed -> isSparingEntries() ? Math.max(closed - 1, logs.lastStamp()) : closed);
+        return close(Stamps.NONE)
+                .thenApply(closed -> isSparingEntries() ? Math.max(closed - 1, logs.lastStamp()) : closed);
     }
 
     /** Without room for history there is no checkpoint, so every entry stays in the journal. The catalog has no history. */
     private boolean isSparingEntries() {
-        return id() != Catalog.SHARD && !shards.replicas().fullDisksStalling(id()).isEmpty();
+        return id() != Catalog.SHARD
+                && !shards.replicas().fullDisksStalling(id()).isEmpty();
     }
 
     private CompletableFuture<Long> confirm() {

@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.FindEnd;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -24,6 +23,7 @@ import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Fence;
+import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
 import braid.shard.ShardProtocol.ReadClosedStamp;

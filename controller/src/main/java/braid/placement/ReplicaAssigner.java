@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.metadata.ConsentWait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -9,6 +8,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
+import braid.metadata.ConsentWait;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
 import braid.metadata.Draft;
@@ -91,7 +91,9 @@ public final class ReplicaAssigner {
                         Set<Copy> stalled = stalls.find(
                                 catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node) && census.canSave(node) && ConsentWait.of(catalog, node) == null,
+                                node -> census.isUp(node)
+                                        && census.canSave(node)
+                                        && ConsentWait.of(catalog, node) == null,
                                 shard -> canBeCopied(shard, census),
                                 stalled);
                     })

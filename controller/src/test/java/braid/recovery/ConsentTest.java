@@ -79,10 +79,12 @@ class ConsentTest {
         cluster.await(new ConsentWaits(3, context.loop(), context.leaders(), context.catalog()).report(List.of(0)));
 
         cluster.runFor(7_000);
-        assertThat(cluster.copy(0).holdings()).noneMatch(holding -> holding.nodes().contains(3));
+        assertThat(cluster.copy(0).holdings())
+                .noneMatch(holding -> holding.nodes().contains(3));
 
         cluster.runFor(10_000);
-        assertThat(cluster.copy(0).holdings()).anyMatch(holding -> holding.nodes().contains(3));
+        assertThat(cluster.copy(0).holdings())
+                .anyMatch(holding -> holding.nodes().contains(3));
     }
 
     @Test

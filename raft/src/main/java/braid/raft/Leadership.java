@@ -1,12 +1,11 @@
 package braid.raft;
 
-import java.util.function.IntToLongFunction;
-import braid.raft.RaftMessage.Confirmed;
 import braid.raft.RaftMessage.Absent;
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Canvass;
 import braid.raft.RaftMessage.Compare;
 import braid.raft.RaftMessage.Compared;
+import braid.raft.RaftMessage.Confirmed;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Invite;
 import braid.raft.RaftMessage.Reject;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's part in its term: it appends, counts what trusted voters have saved, and changes the members. */
@@ -221,7 +221,9 @@ final class Leadership {
         stuckDiskPause = Math.max(0, stuckDiskPause - 1);
         if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
             stuckDiskPause = STUCK_DISK_RETRY_TICKS;
-            transferToBestOf(self.members().voters().stream().filter(node -> !self.environment.isDiskAsSlow(node)).toList());
+            transferToBestOf(self.members().voters().stream()
+                    .filter(node -> !self.environment.isDiskAsSlow(node))
+                    .toList());
         } else if (!self.members().isPresent(self.node)) {
             transferToBestOf(self.members().voters());
         } else if (!wantedVoters.isEmpty() && isLastToLeave()) {

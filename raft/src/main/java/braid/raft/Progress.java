@@ -1,11 +1,11 @@
 package braid.raft;
 
-import braid.raft.RaftMessage.Confirm;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import braid.raft.RaftMessage.Ack;
 import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Confirm;
 import braid.raft.RaftMessage.Install;
 import braid.raft.RaftMessage.Reject;
 import java.util.List;

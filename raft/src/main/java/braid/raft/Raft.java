@@ -1,7 +1,5 @@
 package braid.raft;
 
-import braid.raft.RaftMessage.Confirmed;
-import braid.raft.RaftMessage.Confirm;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,8 @@ import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Body;
 import braid.raft.RaftMessage.Canvass;
 import braid.raft.RaftMessage.Compared;
+import braid.raft.RaftMessage.Confirm;
+import braid.raft.RaftMessage.Confirmed;
 import braid.raft.RaftMessage.EraBegan;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Install;

@@ -126,11 +126,11 @@ final class Contact {
     }
 
     boolean isDiskSlow() {
- return diskSlow;
- }
+        return diskSlow;
+    }
 
     void setOwnDisk(boolean full, boolean slow) {
- ownDiskSlow = slow;
+        ownDiskSlow = slow;
         messageDue |= reachable && full != ownDiskFull;
         ownDiskFull = full;
     }
@@ -296,7 +296,8 @@ final class Contact {
                     ownDiskFull,
                     received,
                     told ? List.of() : toTell.get(),
-                    admitted && remembered == incarnation, ownDiskSlow);
+                    admitted && remembered == incarnation,
+                    ownDiskSlow);
             outbox = new ArrayList<>();
             outboxBytes = 0;
             messageDue = false;

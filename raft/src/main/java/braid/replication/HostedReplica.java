@@ -1,7 +1,5 @@
 package braid.replication;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static braid.model.Invariants.check;
 
 import braid.link.Futures;
@@ -16,8 +14,10 @@ import braid.raft.Raft;
 import braid.raft.Role;
 import braid.raft.Tombstone;
 import braid.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -324,7 +324,8 @@ final class HostedReplica implements Replica {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        confirmations.add(new Confirmation(term(), drive(Raft::askForConfirmation), raft.log().lastIndex(), result));
+        confirmations.add(new Confirmation(
+                term(), drive(Raft::askForConfirmation), raft.log().lastIndex(), result));
         return result;
     }
 

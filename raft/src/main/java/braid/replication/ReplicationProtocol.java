@@ -37,7 +37,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             boolean diskFull,
             long heard,
             List<KnownProcess> processes,
-            boolean remembers, boolean diskSlow)
+            boolean remembers,
+            boolean diskSlow)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
             @Override
@@ -52,7 +53,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeSigned(message.heard());
                 Records.writeList(out, KnownProcess.class, message.processes());
                 out.writeByte(message.remembers() ? 1 : 0);
-out.writeByte(message.diskSlow() ? 1 : 0);
+                out.writeByte(message.diskSlow() ? 1 : 0);
             }
 
             @Override
@@ -67,7 +68,8 @@ out.writeByte(message.diskSlow() ? 1 : 0);
                         in.readByte() != 0,
                         in.readSigned(),
                         Records.readList(in, KnownProcess.class),
-                        in.readByte() != 0, in.readByte() != 0);
+                        in.readByte() != 0,
+                        in.readByte() != 0);
             }
         };
     }

@@ -296,7 +296,8 @@ class AbsentVoterTest {
 
         // D was a member once, say. The inquiry did not ask it.
         cluster.wires.cutOneWay(B, D);
-        cluster.deliver(new Wires.Sent(D, B, new PeerMessage(1, 1, 1, 0, true, List.of(), false, 0, List.of(), false, false)));
+        cluster.deliver(
+                new Wires.Sent(D, B, new PeerMessage(1, 1, 1, 0, true, List.of(), false, 0, List.of(), false, false)));
         cluster.run(1);
         PeerMessage greeting = cluster.wires.last(B, D);
         for (int ahead = 1; ahead <= 2; ahead++) {
@@ -314,7 +315,8 @@ class AbsentVoterTest {
                             false,
                             greeting.sequence(),
                             List.of(),
-                            false, false)));
+                            false,
+                            false)));
             cluster.run(10);
             assertThat(votes).hasSize(ahead - 1);
         }

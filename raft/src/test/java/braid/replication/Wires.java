@@ -99,7 +99,8 @@ final class Wires {
                         false,
                         last.heard(),
                         List.of(),
-                        false, false));
+                        false,
+                        false));
     }
 
     PeerMessage last(int from, int to) {
@@ -126,7 +127,8 @@ final class Wires {
                 whole.diskFull(),
                 whole.heard(),
                 whole.processes(),
-                whole.remembers(), whole.diskSlow());
+                whole.remembers(),
+                whole.diskSlow());
         messages++;
         raftMessages += message.raftMessages().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);

@@ -52,7 +52,7 @@ final class SimConnection implements Connection {
         if (target.acceptor(address) != null) {
             enqueue(
                     0,
-0,
+                    0,
                     () -> far.listener =
                             requireNonNull(target.acceptor(address)).apply(far));
         } else if (target.host.isPowered()) {
@@ -138,13 +138,16 @@ final class SimConnection implements Connection {
         world.record(frame.checksum());
         unreadBytes += frame.length();
         writable &= unreadBytes < network.bufferBytes();
-        enqueue(network.hindranceMicros(process.host, other().process.host, this, frame.length()), frame.length(), () -> {
-            onRead(frame.length());
-            Listener receiver = other().listener;
-            if (receiver != null) {
-                receiver.onMessage(Vocabulary.read(frame.reader()));
-            }
-        });
+        enqueue(
+                network.hindranceMicros(process.host, other().process.host, this, frame.length()),
+                frame.length(),
+                () -> {
+                    onRead(frame.length());
+                    Listener receiver = other().listener;
+                    if (receiver != null) {
+                        receiver.onMessage(Vocabulary.read(frame.reader()));
+                    }
+                });
     }
 
     /** Through a slow uplink a message arrives bit by bit, as on a real socket. */

@@ -1,10 +1,9 @@
 package braid.simulation;
 
-import braid.client.ReadOptions;
-import braid.client.Start;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.link.Dispatcher;
 import braid.link.LinkProtocol;
@@ -23,6 +22,7 @@ import braid.testing.SimHost;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -94,10 +94,17 @@ class FullDisksTest extends Story {
 
         for (int poll = 0; poll < 20; poll++) {
             assertThat(readToEnd(reader(0)).changes).hasSize(20);
-            assertThat(read(ReadOptions.feed("orders").from(Start.latest()).untilNow())).isEmpty();
-            assertThat(world.await(groups.show("team")).streams().get(0).lag().changes()).isEqualTo(20);
+            assertThat(read(ReadOptions.feed("orders").from(Start.latest()).untilNow()))
+                    .isEmpty();
+            assertThat(world.await(groups.show("team")).streams().get(0).lag().changes())
+                    .isEqualTo(20);
             logEnds.add(IntStream.range(0, 3)
-                    .mapToLong(shard -> leaderOf(shard).node().shards().replicas().status(shard).lastIndex())
+                    .mapToLong(shard -> leaderOf(shard)
+                            .node()
+                            .shards()
+                            .replicas()
+                            .status(shard)
+                            .lastIndex())
                     .sum());
         }
 
@@ -111,7 +118,9 @@ class FullDisksTest extends Story {
         SimNode leader = leaderOf(0);
         cutFromPeers(leader);
 
-        assertRefused(ErrorCode.NOT_LEADER, () -> world.await(SimCluster.shardOn(leader, 0).close(0)));
+        assertRefused(
+                ErrorCode.NOT_LEADER,
+                () -> world.await(SimCluster.shardOn(leader, 0).close(0)));
     }
 
     @Test
@@ -125,7 +134,10 @@ class FullDisksTest extends Story {
         for (int i = 0; i < 20; i++) {
             cursor = http.call(poll + cursor, "").required("cursor").asText();
         }
-        assertThat(http.call(poll + cursor + "&until_now=true", "").required("finished").asBoolean()).isTrue();
+        assertThat(http.call(poll + cursor + "&until_now=true", "")
+                        .required("finished")
+                        .asBoolean())
+                .isTrue();
 
         cluster.nodes.forEach(node -> node.host.disk().makeRoom());
         save(20, i -> "key" + i);

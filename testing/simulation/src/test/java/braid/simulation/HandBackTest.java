@@ -56,6 +56,7 @@ final class HandBackTest extends Story {
                         all.diskFull(),
                         all.heard(),
                         all.processes(),
-                        all.remembers(), all.diskSlow()));
+                        all.remembers(),
+                        all.diskSlow()));
     }
 }

@@ -4,8 +4,6 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
-import braid.config.NodeConfig.Policy;
-import braid.config.NodeConfig.Tuning;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;

@@ -1,13 +1,13 @@
 package braid.simulation;
 
-import braid.protocol.AdminProtocol.DropFeed;
-import braid.link.Request;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
+import braid.link.Request;
 import braid.model.Feed;
+import braid.protocol.AdminProtocol.DropFeed;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -64,7 +64,9 @@ final class LateAdminRequestsTest extends Story {
 
         world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
 
-        assertThat(world.await(admin.list()).stream().map(Feed::name)).as(ExpectedToFail.SYMPTOM).contains("billing");
+        assertThat(world.await(admin.list()).stream().map(Feed::name))
+                .as(ExpectedToFail.SYMPTOM)
+                .contains("billing");
     }
 
     /** The pause is too short for the node to send all its clients away. */

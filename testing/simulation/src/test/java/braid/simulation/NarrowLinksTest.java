@@ -34,6 +34,7 @@ final class NarrowLinksTest extends Story {
 
         assertThat(small).isCompleted();
         pass(35);
-        assertThat(CompletableFuture.allOf(large.toArray(CompletableFuture[]::new))).isCompleted();
+        assertThat(CompletableFuture.allOf(large.toArray(CompletableFuture[]::new)))
+                .isCompleted();
     }
 }
