@@ -172,7 +172,8 @@ class SettingsTest {
 
     @Test
     void theFileOfTheLastNodeToBeUpgradedCountsToo() {
-        form(cluster, WEEK, WEEK, WEEK);
+        // The catalog's leader records its own file again before it stops, and that may be adopted.
+        form(cluster, Policy.DEFAULT, Policy.DEFAULT, Policy.DEFAULT);
         start(cluster, 3, WEEK);
         cluster.awaitStatus(status -> status.healthy() && status.nodes().size() == 4);
         stopWithoutSettings(4);
