@@ -10,8 +10,9 @@ parts of them, so nodes would choose different files, and all of those would go.
 
 **Cost.** These files go at one a second for each node until there is room to end them.
 
-**Left.** By reading, not seen: nodes that disagree on the largest file, and ask before the first trim is applied, each get their one file, though one might have done.
-A head start widens that moment to 5 s.
+**Left.** Nodes that disagree on the largest file, and ask before the first trim is applied, each get their one file, though one might have done.
+A head start widens that moment to 5 s. `FreeingRoomTest.aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest` shows both files going, and is expected to fail.
+No fix was built. To go by a majority would free nothing if all three disagree, so the nodes would have to take turns.
 
 **Tests.** `FreeingRoomTest.aSizeLimitTakesJustEnoughOpenFilesFromFullDisks` and `RetentionTest.theSizeLimitTakesOneUnsavedFileAtATime`.
 On real nodes with 12 files of 22 MB, limits of 50, 200 and 255 MB left 2, 8 and 11 files, the most that fit, and a write was saved within 2 s.

@@ -15,3 +15,12 @@ take no change either, and nothing but a trim frees them.
 Writes then get `DISK_FULL`. Each round of trims on a node takes one request and an empty entry in the catalog. There are two new messages.
 
 **Test.** `RaisedRetentionTest`, by time and by size. `FullDisksTest`, `FullClusterTest` and `FullJournalTest` still free full disks.
+
+**Why nothing is trimmed without the catalog (open).** To all other nodes, two dead voters of the catalog look like two that were cut off, raised the retention and died. So while the catalog's majority alone can
+acknowledge a raise, no other node may trim. A fix must make a raise wait for more nodes, and fail without them. None was built.
+
+| Design | Why not |
+| --- | --- |
+| Each shard keeps the settings, and a raise waits for all | One shard's outage makes every raise fail, just when operators want one. |
+| The catalog's third voter vouches | It can be cut off and replaced, and then vouches for old settings. |
+| A trim needs over half of some witnesses, and a raise half | It would pass the script and `RaisedRetentionTest`. But the witnesses must change jointly, also across recoveries and restores, and an error there deletes history. It does not help with three of six nodes down. |

@@ -136,6 +136,32 @@ class FreeingRoomTest extends Story {
         }
     }
 
+    @ExpectedToFail
+    void aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest() {
+        start(new Plan(3, 2, Policy.DEFAULT, LONG_FILES), 20, 1);
+        for (int i = 0; i < 420; i++) {
+            if (i == 380) {
+                pass(1);
+                node(2).host.disk().fill(0);
+            }
+            writer.write(orders, keyIn(i < 200 ? 0 : 1), world.noise(1_000));
+            world.runUntil(writer::isDone);
+        }
+        pass(1);
+        List<String> files = historyFilesOf(node(0));
+        long limit = bytesOf(node(0), "history.") * 3 / 4;
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(2);
+
+        var admin = cluster.operator.admin();
+        world.await(admin.previewSettings(null, limit, null).thenCompose(admin::changeSettings));
+        pass(30);
+
+        assertThat(historyFilesOf(node(0)).stream().filter(files::contains))
+                .as(ExpectedToFail.SYMPTOM)
+                .hasSize(1);
+    }
+
     @Test
     void aDrainFreesAFullDisk() {
         start(new Plan(3, 3, Policy.DEFAULT, LONG_FILES), 30, 1);
