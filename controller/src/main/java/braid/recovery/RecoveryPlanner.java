@@ -189,7 +189,7 @@ final class RecoveryPlanner {
         });
         return ends.values().stream()
                 .filter(end -> best.members().hasMajority(node -> ends.getOrDefault(node, Stamps.NONE) >= end))
-                .reduce(best.commitStamp(), Math::max);
+                .reduce(best.sureStamp(), Math::max);
     }
 
     /** Returns whether a later era than a log's may have served. A survivor does so before its era is on record. */

@@ -55,6 +55,8 @@ final class HostedReplica implements Replica {
     private final StateMachine machine;
     private final Queue<Confirmation> confirmations = new ArrayDeque<>();
     private Standing standing;
+    private long termFollowed = -1;
+    private int leaderFollowed = NO_LEADER;
     private long termLed;
     private long applied;
     private CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
@@ -193,6 +195,10 @@ final class HostedReplica implements Replica {
                 node.onElected().run();
                 LOG.info("Leading {} in term {}", name(), now.term);
             }
+            if (raft.role() != Role.LEADER && leader() != NO_LEADER) {
+                termFollowed = now.term;
+                leaderFollowed = leader();
+            }
             if (now.trusted && !standing.trusted) {
                 LOG.info("The replica of {} has caught up", name());
             }
@@ -257,7 +263,22 @@ final class HostedReplica implements Replica {
                 raft.log().entry(raft.commitIndex()).stamp(),
                 raft.followers(),
                 raft.waitingFor(),
-                raft.hardState().blank());
+                raft.hardState().blank(),
+                raft.log().entry(hasSureEnd() ? last.index() : raft.commitIndex()).stamp());
+    }
+
+    /**
+     * Returns whether the log is that of another node's present term, and the rest are no majority without that leader. While
+     * it is trusted it votes for no shorter log, and once it has restarted an election takes this replica's vote.
+     */
+    private boolean hasSureEnd() {
+        Members members = members();
+        return isTrusted()
+                && termFollowed == term()
+                && raft.log().lastEntry().term() == term()
+                && members.equals(raft.log().membersAt(raft.commitIndex()))
+                && members.present().contains(node.self())
+                && !members.hasMajority(voter -> voter != node.self() && voter != leaderFollowed);
     }
 
     @Override

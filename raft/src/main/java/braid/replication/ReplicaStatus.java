@@ -14,6 +14,7 @@ import java.util.List;
  * @param followers on a leader, every other member; otherwise empty
  * @param waitingFor while the shard is stuck as seen from here, the voters whose return would help; otherwise empty
  * @param blank as in {@link braid.raft.HardState}
+ * @param sureStamp of the last entry that the other voters cannot have replaced without this one
  */
 public record ReplicaStatus(
         int shard,
@@ -30,7 +31,8 @@ public record ReplicaStatus(
         long commitStamp,
         List<FollowerView> followers,
         List<Integer> waitingFor,
-        boolean blank) {
+        boolean blank,
+        long sureStamp) {
 
     /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
     public boolean survivesLossOf(int node) {

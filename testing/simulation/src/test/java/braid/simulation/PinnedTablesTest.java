@@ -160,8 +160,17 @@ final class PinnedTablesTest extends Story {
     }
 
     /** The survivor has the record, and has not heard that it is committed. */
-    @ExpectedToFail
+    @Test
     void aRecordThatARecoveryKeepsIsReadAtItsAcknowledgedOffset() {
+        assertKeptAtItsOffset(false);
+    }
+
+    @ExpectedToFail
+    void alsoIfTheSurvivorHasRestarted() {
+        assertKeptAtItsOffset(true);
+    }
+
+    private void assertKeptAtItsOffset(boolean survivorRestarts) {
         offsetOf(produce(1, plain(1, 1)));
         SimNode leader = leaderOf(1);
         List<SimNode> followers =
@@ -171,6 +180,9 @@ final class PinnedTablesTest extends Story {
         long acknowledged = offsetOf(produce(1, plain(1, 2)));
         network.blackHoleConnections(leader.name());
         leader.host.crash();
+        if (survivorRestarts) {
+            followers.get(1).restart();
+        }
         pass(3);
         world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         assertThat(saved()).hasSize(2);
@@ -183,14 +195,12 @@ final class PinnedTablesTest extends Story {
                 .setMaxWaitMs(2_000)
                 .setTopics(List.of(new FetchTopic().setTopic(events.name()).setPartitions(List.of(asked))));
         var reply = world.await(client.call(frontend, request, 12, FetchResponseData.class));
-        var record = FetchResponse.recordsOrFail(
-                        reply.responses().get(0).partitions().get(0))
-                .records()
-                .iterator()
-                .next();
+        var records = FetchResponse.recordsOrFail(reply.responses().get(0).partitions().get(0)).records();
 
-        assertThat(record.valueSize()).isEqualTo(2);
-        assertThat(record.offset()).as(ExpectedToFail.SYMPTOM).isEqualTo(acknowledged);
+        assertThat(records)
+                .as(ExpectedToFail.SYMPTOM)
+                .map(record -> List.of(record.offset(), (long) record.valueSize()))
+                .containsExactly(List.of(acknowledged, 2L));
     }
 
     private long newProducer() {
