@@ -264,7 +264,9 @@ final class HostedReplica implements Replica {
                 raft.followers(),
                 raft.waitingFor(),
                 raft.hardState().blank(),
-                raft.log().entry(hasSureEnd() ? last.index() : raft.commitIndex()).stamp());
+                raft.log()
+                        .entry(hasSureEnd() ? last.index() : raft.commitIndex())
+                        .stamp());
     }
 
     /**

@@ -195,7 +195,9 @@ final class PinnedTablesTest extends Story {
                 .setMaxWaitMs(2_000)
                 .setTopics(List.of(new FetchTopic().setTopic(events.name()).setPartitions(List.of(asked))));
         var reply = world.await(client.call(frontend, request, 12, FetchResponseData.class));
-        var records = FetchResponse.recordsOrFail(reply.responses().get(0).partitions().get(0)).records();
+        var records = FetchResponse.recordsOrFail(
+                        reply.responses().get(0).partitions().get(0))
+                .records();
 
         assertThat(records)
                 .as(ExpectedToFail.SYMPTOM)
