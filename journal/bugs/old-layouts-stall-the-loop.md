@@ -12,6 +12,6 @@ pass, and locating a start stops going through layouts once it has all shards.
 
 **Cost.** Twice one bit for each stream and kept layout.
 
-**Left.** Each change of a feed still makes every node decode all its layouts, and lag is still counted layout by layout.
+**Left.** The decoding of all layouts at each change was [fixed later](readers-kept-their-own-layouts.md). Lag is still counted layout by layout.
 
 **Tests.** `OldLayoutsTest.movesOfOtherStreamsDoNotAddToTheCostOfOpeningOne` and `anIndexFindsTheHandOffsThatItsFeedDoes`.

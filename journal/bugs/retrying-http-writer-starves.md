@@ -15,4 +15,4 @@ Those that wait have a tenth of the budget, and the oldest always fits. One that
 
 **Cost.** A retry's 429 can take 3 s, which count against its 10 s. A client that changes its body, or stays away for a minute or 4,096 refusals, starts at the back.
 
-**Test.** `HttpRetriesTest`. Without the fix, ten of its twelve clients got nothing saved.
+**Test.** `HttpRetriesTest`. Without the fix, ten of its twelve clients got nothing saved. With it, the tester's twenty clients had 2 to 7 requests saved each, in one run.

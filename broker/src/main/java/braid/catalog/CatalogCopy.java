@@ -1,5 +1,6 @@
 package braid.catalog;
 
+import java.util.IdentityHashMap;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import braid.catalog.Schema.Branch;
@@ -71,6 +72,10 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Definition> definitions = new HashMap<>();
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
+
+    /** For each feed, by the very fact that each was decoded from. */
+    private final Map<Integer, Map<Fact, Layout>> layouts = new HashMap<>();
+
     private final KnownDates dates = new KnownDates();
     private @Nullable Map<Integer, Feed> tables;
     private Set<Integer> slow = Set.of();
@@ -543,7 +548,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, definitions, feedsById, feedsByName).forEach(Map::clear);
+        List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
         tables = null;
         slow = Set.of();
         recoveries = List.of();
@@ -593,6 +598,7 @@ public final class CatalogCopy implements Catalog {
 
     private void indexFeed(int id) {
         tables = null;
+        Map<Fact, Layout> decoded = Objects.requireNonNullElse(layouts.remove(id), new IdentityHashMap<>());
         Feed old = feedsById.remove(id);
         if (old != null) {
             feedsByName.remove(old.name(), old); // The same delta may already have given the name to a new feed.
@@ -600,15 +606,20 @@ public final class CatalogCopy implements Catalog {
         Definition definition = definitions.compute(id, (same, earlier) -> get(Schema.FEED, id));
         if (definition != null) {
             forgetDroppedLayouts(definition.feed());
-            Feed feed = definition
-                    .feed()
-                    .withLayouts(all(Schema.LAYOUT, Committed.under(id)).stream()
-                            .map(Committed::layout)
-                            .sorted(Comparator.comparingLong(Layout::version))
-                            .toList());
+            Feed feed = definition.feed().withLayouts(layoutsOf(id, decoded));
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
         }
+    }
+
+    /** A reader keeps the feed as it was at its start, so all versions of a feed must share their layouts. */
+    private List<Layout> layoutsOf(int feed, Map<Fact, Layout> decoded) {
+        IdentityHashMap<Fact, Layout> kept = new IdentityHashMap<>();
+        under(Schema.LAYOUT.key(Committed.under(feed)))
+                .filter(fact -> !fact.isRemoved())
+                .forEach(fact -> kept.put(fact, Objects.requireNonNullElseGet(decoded.get(fact), () -> Records.decode(Committed.class, fact.value()).layout())));
+        layouts.put(feed, kept);
+        return kept.values().stream().sorted(Comparator.comparingLong(Layout::version)).toList();
     }
 
     /** A feed's record says which of its layouts are dropped, so those need not stay as empty values. */

@@ -1,5 +1,11 @@
 package braid.cli;
 
+import braid.client.Start;
+import braid.client.ReadOptions;
+import braid.client.BraidClient;
+import braid.model.Limits;
+import braid.protocol.AdminProtocol.Span;
+import braid.protocol.AdminProtocol.Shape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -120,6 +126,17 @@ final class MemoryTest extends SmallHeapFixture {
         assertThat(failures).anyMatch(failure -> failure.code() == ErrorCode.OVERLOADED);
         assertThat(failures).noneMatch(failure -> failure.code() == ErrorCode.TOO_LARGE);
         closeKept();
+    }
+
+    @Test
+    void readersThatOpenBetweenMovesDoNotEachKeepTheirOwnLayouts() {
+        client.await(client.admin().createTable("moving", 100_000, "", Limits.STREAMS));
+        try (BraidClient team = BraidClient.connect(cluster.address(0))) {
+            for (int moves = 0; moves < 120; moves++) {
+                client.await(client.admin().reshape("moving", new Shape.Move("moving", List.of(new Span(50_000, 50_000)), moves % 2)));
+                var unused = team.reader(ReadOptions.feed("moving").partition(moves).from(Start.earliest()));
+            }
+        }
     }
 
     @Test
