@@ -1,6 +1,5 @@
 package braid.catalog;
 
-import java.util.IdentityHashMap;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import braid.catalog.Schema.Branch;
@@ -33,6 +32,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -548,7 +548,8 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void clear() {
-        List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts).forEach(Map::clear);
+        List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts)
+                .forEach(Map::clear);
         tables = null;
         slow = Set.of();
         recoveries = List.of();
@@ -617,9 +618,16 @@ public final class CatalogCopy implements Catalog {
         IdentityHashMap<Fact, Layout> kept = new IdentityHashMap<>();
         under(Schema.LAYOUT.key(Committed.under(feed)))
                 .filter(fact -> !fact.isRemoved())
-                .forEach(fact -> kept.put(fact, Objects.requireNonNullElseGet(decoded.get(fact), () -> Records.decode(Committed.class, fact.value()).layout())));
+                .forEach(fact -> kept.put(
+                        fact,
+                        Objects.requireNonNullElseGet(
+                                decoded.get(fact),
+                                () -> Records.decode(Committed.class, fact.value())
+                                        .layout())));
         layouts.put(feed, kept);
-        return kept.values().stream().sorted(Comparator.comparingLong(Layout::version)).toList();
+        return kept.values().stream()
+                .sorted(Comparator.comparingLong(Layout::version))
+                .toList();
     }
 
     /** A feed's record says which of its layouts are dropped, so those need not stay as empty values. */
