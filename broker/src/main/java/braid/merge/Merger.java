@@ -68,6 +68,9 @@ public final class Merger implements PageSource {
 
     private static final int TABLES_A_MICROSECOND = 2;
 
+    /** A merger this near the present serves a reader that keeps up. */
+    private static final long LIVE_MILLIS = 1_500;
+
     static final long HEARTBEAT_MICROS = 1_000_000;
 
     private final Mergers mergers;
@@ -345,7 +348,8 @@ public final class Merger implements PageSource {
             subscription.drainTo(pieces, through);
         }
         askToClose(needed);
-        largeEntries.fetch(subscriptions, through, end());
+        largeEntries.fetch(
+                subscriptions, through, end(), through > Stamps.ofMillis(context.stampMillis() - LIVE_MILLIS));
         pieces.sort(Piece.STREAM_ORDER);
         ready.addAll(pieces);
         merged = through;

@@ -1,25 +1,25 @@
 package braid.cli;
 
-import braid.client.Start;
-import braid.client.ReadOptions;
-import braid.client.BraidClient;
-import braid.model.Limits;
-import braid.protocol.AdminProtocol.Span;
-import braid.protocol.AdminProtocol.Shape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.View;
 import braid.protocol.AdminProtocol.CreateFeed;
 import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.AdminProtocol.Span;
 import braid.protocol.AdminProtocol.Ticket;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
@@ -133,8 +133,10 @@ final class MemoryTest extends SmallHeapFixture {
         client.await(client.admin().createTable("moving", 100_000, "", Limits.STREAMS));
         try (BraidClient team = BraidClient.connect(cluster.address(0))) {
             for (int moves = 0; moves < 120; moves++) {
-                client.await(client.admin().reshape("moving", new Shape.Move("moving", List.of(new Span(50_000, 50_000)), moves % 2)));
-                var unused = team.reader(ReadOptions.feed("moving").partition(moves).from(Start.earliest()));
+                client.await(client.admin()
+                        .reshape("moving", new Shape.Move("moving", List.of(new Span(50_000, 50_000)), moves % 2)));
+                var unused =
+                        team.reader(ReadOptions.feed("moving").partition(moves).from(Start.earliest()));
             }
         }
     }

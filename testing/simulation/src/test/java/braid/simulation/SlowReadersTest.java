@@ -115,6 +115,28 @@ class SlowReadersTest extends Story {
         assertThat(mostHeld).isLessThan(HEAP / 2);
     }
 
+    @Test
+    void aLiveReaderOfLargeValuesDoesNotWaitForThem() {
+        startWithSmallHeaps(1);
+        writeHistory(20, 900_000);
+        pass(2);
+        var scans = cluster.createTable("scans", 20, "");
+        Reader live = world.await(cluster.client(cluster.newHost("live")).openReader(ReadOptions.feed("scans")));
+        openReaders(30);
+
+        for (int round = 0; round < 20; round++) {
+            poll();
+            writer.write(scans, "key", world.noise(900_000));
+            world.runUntil(writer::isDone);
+            watchFor(300);
+            int changes = 0;
+            for (Batch batch = live.poll(); batch != null; batch = live.poll()) {
+                changes += batch.page().changes();
+            }
+            assertThat(changes).isEqualTo(1);
+        }
+    }
+
     private void writeHistory(int changes, int bytes) {
         for (int i = 0; i < changes; i++) {
             writes.add(writer.write(orders, "key" + i, world.noise(bytes)));
