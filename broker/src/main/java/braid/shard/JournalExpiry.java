@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Stamps;
 import braid.catalog.Catalog;
 import braid.history.History;
 import braid.host.Loop;
@@ -15,7 +16,8 @@ import java.util.Map;
  * Neither step is taken unless something was written since the last, so an idle cluster falls silent.
  *
  * <p>Changes can leave history sooner: by size, by a lowered retention, or with a replica that moves away. The journal is
- * then purged at once, unless it has lost them already.
+ * then purged at once, unless it has lost them already. Those that an intake forwarded to other shards
+ * have an {@link ErasureNote} instead.
  */
 final class JournalExpiry {
     private static final long ROUND_MICROS = 1_000_000;
@@ -30,6 +32,9 @@ final class JournalExpiry {
 
     private static final long LEAST_PURGES_APART_MICROS = 5_000_000;
 
+    /** A busy cluster renews those notes with every trim. */
+    private static final long NOTES_APART_MICROS = 60_000_000;
+
     private final Loop loop;
     private final Catalog catalog;
     private final Shards shards;
@@ -37,6 +42,13 @@ final class JournalExpiry {
     /** By shard, the stamp up to which its changes are out of the journal. */
     private final Map<Integer, Long> erasedThrough = new HashMap<>();
 
+    /** The same for all its entries. */
+    private final Map<Integer, Long> purgedThrough = new HashMap<>();
+
+    /** By shard, the stamp of the first note that has come since its entries were last purged. */
+    private final Map<Integer, Long> noted = new HashMap<>();
+
+    private long notesDueAtMicros = Long.MIN_VALUE;
     private long changedSinceMicros;
     private long purgedAtMicros = Long.MIN_VALUE / 2;
 
@@ -51,6 +63,9 @@ final class JournalExpiry {
         loop.every(ROUND_MICROS, () -> {
             checkpointAfter(catalog.retentionMillis() / CHECKPOINTS_PER_RETENTION);
             purgeAfter(catalog.retentionMillis() / PURGES_PER_RETENTION);
+            if (loop.nowMicros() >= notesDueAtMicros) {
+                followNotes();
+            }
             if (holdsWhatHistoryHasLost() && loop.nowMicros() - purgedAtMicros >= LEAST_PURGES_APART_MICROS) {
                 purge();
             }
@@ -82,6 +97,26 @@ final class JournalExpiry {
         }
     }
 
+    private void followNotes() {
+        noted.entrySet().removeIf(note -> note.getValue() <= purgedThrough.getOrDefault(note.getKey(), Stamps.NONE));
+        boolean isCheckpointed = false;
+        for (Shard shard : shards.all()) {
+            if (ErasureNote.stampIn(shard) <= purgedThrough.getOrDefault(shard.id(), Stamps.NONE)) {
+                continue;
+            }
+            long stamp = noted.computeIfAbsent(shard.id(), id -> ErasureNote.stampIn(shard));
+            if (shard.checkpointedStamp() >= stamp) {
+                isCheckpointed = true;
+            } else if (shard.replica().isLeader() && shard.isWrittenSinceSeal()) {
+                Futures.whenDone(loop, shard.submit(new Command.Seal(false)), sealed -> {}, deposed -> {});
+            }
+        }
+        if (isCheckpointed) {
+            notesDueAtMicros = loop.nowMicros() + NOTES_APART_MICROS;
+            purge();
+        }
+    }
+
     /** A trim counts once its checkpoint is saved, since only what that replaces can be purged. */
     private boolean holdsWhatHistoryHasLost() {
         shards.all()
@@ -104,6 +139,7 @@ final class JournalExpiry {
         shards.all()
                 .forEach(shard ->
                         erasedThrough.put(shard.id(), shard.logs().history().checkpointedThrough()));
+        shards.all().forEach(shard -> purgedThrough.put(shard.id(), shard.checkpointedStamp()));
         shards.replicas().purgeJournal();
     }
 

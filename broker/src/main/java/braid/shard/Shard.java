@@ -75,6 +75,7 @@ public final class Shard implements StateMachine {
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
     private long checkpointBytes;
+    private long checkpointedStamp = Stamps.NONE;
     private long bytesSinceCheckpoint;
     private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
@@ -337,6 +338,11 @@ public final class Shard implements StateMachine {
         proposer.add(proxy, batch);
     }
 
+    /** Returns the stamp of the last entry that a saved checkpoint has taken the place of. */
+    long checkpointedStamp() {
+        return checkpointedStamp;
+    }
+
     ReplicaRoom room() {
         return room;
     }
@@ -573,7 +579,7 @@ public final class Shard implements StateMachine {
                         context.host()
                                 .worker("checkpoint")
                                 .submit(() -> Records.encode(Saved.class, toSave.apply(manifest))),
-                        state -> checkpoint(last.index(), manifest, state)));
+                        state -> checkpoint(last, manifest, state)));
     }
 
     /** The log since the checkpoint is in memory. Where the heap is short, it is no longer than a checkpoint. */
@@ -583,9 +589,12 @@ public final class Shard implements StateMachine {
         return Math.min(Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, Math.max(checkpointBytes, share));
     }
 
-    private void checkpoint(long index, Manifest manifest, Bytes state) {
+    private void checkpoint(Entry last, Manifest manifest, Bytes state) {
         checkpointBytes = state.length();
-        unlessReplaced(replica.checkpoint(index, state), durable -> logs.onCheckpointed(manifest));
+        unlessReplaced(replica.checkpoint(last.index(), state), durable -> {
+checkpointedStamp = last.stamp();
+logs.onCheckpointed(manifest);
+});
     }
 
     /** Goes on once a step is done, unless the shard's state has been replaced or removed meanwhile. */
@@ -612,6 +621,7 @@ public final class Shard implements StateMachine {
         eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
         held = lacksRecord();
         closedStamp = checkpoint.stamp();
+        checkpointedStamp = checkpoint.stamp();
         blocks.clear();
         windowBytes = 0;
         checkpointBytes = checkpoint.state().length();

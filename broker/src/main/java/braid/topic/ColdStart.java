@@ -80,6 +80,14 @@ final class ColdStart {
         }
     }
 
+    static List<Integer> intakesOf(Shard shard) {
+        return shard.registers().under(SENDERS).stream().map(ColdStart::intakeOf).toList();
+    }
+
+    private static int intakeOf(Register sender) {
+        return Integer.parseInt(sender.key().substring(SENDERS.length()));
+    }
+
     private void attempt() {
         if (isOver()) {
             return;
@@ -96,7 +104,7 @@ final class ColdStart {
     }
 
     private CompletableFuture<Backlog> fetch(Register sender) {
-        int intake = Integer.parseInt(sender.key().substring(SENDERS.length()));
+        int intake = intakeOf(sender);
         long patienceMicros =
                 Math.max(0, begunAt + PATIENCE_MICROS - context.loop().nowMicros());
         CompletableFuture<Backlog> backlog = new CompletableFuture<>();

@@ -2,6 +2,8 @@ package braid.topic;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.topic.TopicProtocol.EraseParts;
+import braid.shard.ErasureNote;
 import braid.catalog.Catalog.Recovery;
 import braid.host.HeapShare;
 import braid.host.Loop;
@@ -279,6 +281,17 @@ final class Intake {
         return storedRounds().stream()
                 .anyMatch(round ->
                         round.reservation() == asked.id() && round.shards().get(asked.target()));
+    }
+
+    /** The checkpoint that this brings about must not have the parts either, so their rounds go first. */
+    CompletableFuture<Long> erase(EraseParts parts) {
+        boolean areStored = storedRounds().stream()
+                .flatMap(round -> round.batches().stream())
+                .anyMatch(part -> part.shard() == parts.target() && part.number() <= parts.through());
+        if (areStored) {
+            throw new BraidException(ErrorCode.BUSY, "The intake of shard " + shard.id() + " still has those parts.", 200);
+        }
+        return ErasureNote.cover(shard, storedHeadStamp());
     }
 
     void resend() {

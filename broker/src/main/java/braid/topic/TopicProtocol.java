@@ -20,7 +20,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 676, 842 and 873. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 677, 842 and 873. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -70,6 +70,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(676)
     public record ReservationState(boolean isNeeded) implements Message {}
+
+    /** Tells the intake in a shard that another may have trimmed its parts up to a number. */
+    @Tag(677)
+    public record EraseParts(int shard, int target, long through) implements ToShard<Stamped> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)

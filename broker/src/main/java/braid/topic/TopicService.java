@@ -27,6 +27,7 @@ import braid.shard.Shard;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.CheckReservation;
+import braid.topic.TopicProtocol.EraseParts;
 import braid.topic.TopicProtocol.FindTimestamp;
 import braid.topic.TopicProtocol.GetBroker;
 import braid.topic.TopicProtocol.PeekShard;
@@ -77,6 +78,8 @@ public final class TopicService implements Shards.Observer {
         shards.serve(Reserve.class, (shard, reserve) -> topics.reserve(shards, shard, reserve.reservation()));
         shards.serve(
                 CheckReservation.class, (shard, check) -> topics.intakeOf(shard).check(check));
+        shards.serve(EraseParts.class, (shard, parts) -> topics.intakeOf(shard).erase(parts).thenApply(Stamped::new));
+        TrimNotices.start(context, shards);
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);
         ChangedEnds.serve(context, shards);

@@ -158,7 +158,7 @@ class ErasureTest extends Story {
     }
 
     /** Some of the producers have their intake in the shard that is not trimmed. */
-    @ExpectedToFail
+    @Test
     void andTheJournalOfAKafkaProducersIntake() {
         world.await(cluster.operator.admin().createTable("cards", 20, "", 1));
         trimBySizeAfter(() -> {
@@ -172,7 +172,7 @@ class ErasureTest extends Story {
         });
 
         assertThat(read(ReadOptions.feed("cards").untilNow())).isEmpty();
-        assertThat(filesWithTheSecret()).as(ExpectedToFail.SYMPTOM).isEmpty();
+        assertThat(filesWithTheSecret()).isEmpty();
     }
 
     private void trimBySizeAfter(Runnable save) {

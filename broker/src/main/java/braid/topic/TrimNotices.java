@@ -1,0 +1,54 @@
+package braid.topic;
+
+import braid.link.Futures;
+import braid.peer.NodeContext;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.topic.TopicProtocol.EraseParts;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Tells the intakes of trims under a limit of size, since their journals have the values that they forwarded. */
+final class TrimNotices {
+    private static final long ROUND_MICROS = 1_000_000;
+
+    private final NodeContext context;
+
+    /** By shard, the trim of which all its intakes know. */
+    private final Map<Integer, Long> told = new HashMap<>();
+
+    private final Set<Integer> telling = new HashSet<>();
+
+    private TrimNotices(NodeContext context) {
+        this.context = context;
+    }
+
+    static void start(NodeContext context, Shards shards) {
+        TrimNotices notices = new TrimNotices(context);
+        context.loop().every(ROUND_MICROS, () -> {
+            var settings = context.catalog().settings();
+            if (settings != null && settings.limitsSize()) {
+                shards.all().forEach(notices::tellIfDue);
+            }
+        });
+    }
+
+    private void tellIfDue(Shard shard) {
+        long trimmed = shard.logs().history().trimmedThrough();
+        if (!shard.replica().isLeader() || trimmed <= told.getOrDefault(shard.id(), 0L) || !telling.add(shard.id())) {
+            return;
+        }
+        Futures.whenDone(
+                context.loop(),
+                Futures.all(ColdStart.intakesOf(shard).stream()
+                        .map(intake -> context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
+                        .toList()),
+                all -> {
+                    told.put(shard.id(), trimmed);
+                    telling.remove(shard.id());
+                },
+                refusal -> telling.remove(shard.id()));
+    }
+}
