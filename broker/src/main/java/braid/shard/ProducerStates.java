@@ -1,5 +1,8 @@
 package braid.shard;
 
+import braid.link.LinkProtocol.Failure;
+import braid.protocol.WriteProtocol.NumberChecked;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -167,6 +170,17 @@ final class ProducerStates {
                     "A producer session may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
         }
         return refusal;
+    }
+
+    /** Such a refusal stays true, so a leader that is behind can only miss one. */
+    NumberChecked check(CheckNumber check) {
+        Batch batch = check.empty();
+        ProducerSession session = byId.get(batch.session());
+        Receipt receipt = session == null ? null : session.receipts.find(batch.number());
+        boolean isRepeat = receipt != null && receipt.checksum == check.checksum();
+        Ack answer = isRepeat || Batch.isPermanent(batch.session()) ? null : answerWithoutSaving(batch);
+        Failure refusal = answer == null ? null : answer.failure();
+        return new NumberChecked(refusal == null || refusal.toException().isRetryable() ? null : refusal);
     }
 
     /** Returns the stamp at which an HTTP writer's repeated batch was saved, if only its sequence numbers are forgotten. */

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.protocol.WriteProtocol.NumberChecked;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -205,6 +207,9 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /** It is 0 if there is none. */
     @Tag(461)
     public record LastPart(long number) implements Message {}
+
+    @Tag(680)
+    public record JudgeNumber(int shard, CheckNumber check) implements ToShard<NumberChecked> {}
 
     @Tag(77)
     public record Epoch(int id) implements Message {}

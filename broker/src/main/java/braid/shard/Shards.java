@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.shard.ShardProtocol.JudgeNumber;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -294,6 +296,8 @@ public final class Shards {
                 ReadRegisters.class,
                 (shard, read) -> shard.close(Stamps.NONE)
                         .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
+        dispatcher.serve(CheckNumber.class, (link, check) -> context.leaders().call(new JudgeNumber(check.empty().shard(), check)));
+        serve(JudgeNumber.class, (shard, judge) -> CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
         LossJudge.serve(this, context.catalog());
     }

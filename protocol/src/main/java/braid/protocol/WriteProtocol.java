@@ -83,6 +83,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     public record SessionOpened(long since, LeaderTime time, long forgottenThrough, int lastRecovery)
             implements Message {}
 
+    /** Asks whether a shard would refuse a batch of a sparse session for good, by its number. The checksum stands for its changes. */
+    @Tag(678)
+    public record CheckNumber(int table, Batch empty, int checksum) implements Request<NumberChecked> {}
+
+    @Tag(679)
+    public record NumberChecked(@Nullable Failure refusal) implements Message {}
+
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}
 

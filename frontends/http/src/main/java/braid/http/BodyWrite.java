@@ -1,5 +1,7 @@
 package braid.http;
 
+import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.json.Receipt;
@@ -50,6 +52,16 @@ final class BodyWrite {
             lines.computeIfAbsent(parts.add(partitions[line], change.encoded()), part -> new ArrayList<>())
                     .add(line);
         }
+    }
+
+    /** Has each part checked, by its place among its shard's, so that none is saved beside one that is refused. */
+    CompletableFuture<?> check(BiFunction<Part, Integer, CompletableFuture<Void>> checker) {
+        List<CompletableFuture<Void>> checks = new ArrayList<>();
+        if (lines.size() > 1) {
+            parts.byShard().values().forEach(inOrder -> IntStream.range(0, inOrder.size())
+                    .forEach(index -> checks.add(checker.apply(inOrder.get(index), index))));
+        }
+        return Futures.all(checks);
     }
 
     /** Saves the changes. A shard's parts go one after the other, since it would let a later one overtake. */

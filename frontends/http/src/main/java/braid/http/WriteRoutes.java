@@ -1,5 +1,7 @@
 package braid.http;
 
+import braid.protocol.WriteProtocol.CheckNumber;
+import java.util.function.IntFunction;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -166,7 +168,6 @@ final class WriteRoutes {
             WriterId writer,
             int number,
             List<ChangeInput> changes) {
-        long first = (long) number * BodyWrite.PARTS;
         return AdminRoutes.describeTable(exchange)
                 .thenComposeAsync(
                         described -> {
@@ -177,31 +178,44 @@ final class WriteRoutes {
                             return histories
                                     .recoveriesKnownTo(writer, described, exchange.client())
                                     .thenComposeAsync(
-                                            recoveries -> write.save((part, index) -> {
-                                                var numbers = new Numbers(
-                                                        writer.session(),
-                                                        writer.since(),
-                                                        first + index,
-                                                        first - 1,
-                                                        recoveries);
-                                                return sender.save(errand, part, numbers, patienceMicros)
-                                                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                                                                ofOneShard(failure, number - 1)));
-                                            }),
+                                            recoveries -> saveOnce(exchange, errand, sender, patienceMicros, write, writer, number, recoveries),
                                             site.loop);
                         },
                         site.loop);
     }
 
+    private CompletableFuture<List<Saved>> saveOnce(
+            Exchange exchange, WriteScope errand, BatchSender sender, long patienceMicros, BodyWrite write, WriterId writer, int number, int recoveries) {
+        long first = (long) number * BodyWrite.PARTS;
+        IntFunction<Numbers> numbers = index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
+        long deadline = site.loop.nowMicros() + patienceMicros;
+        return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index))))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        ofOneShard(failure, number - 1, "This attempt saved nothing, but changes of an earlier one may be saved.")))
+                .thenComposeAsync(
+                        checked -> write.save((part, index) -> sender.save(errand, part, numbers.apply(index), deadline - site.loop.nowMicros())
+                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                        ofOneShard(failure, number - 1, "Some of this request's changes may be saved.")))),
+                        site.loop);
+    }
+
+    private static CompletableFuture<Void> check(Exchange exchange, CheckNumber question) {
+        return exchange.client().call(question).thenAccept(checked -> {
+            if (checked.refusal() != null) {
+                throw checked.refusal().toException();
+            }
+        });
+    }
+
     /** Each shard judges a writer's number alone, and speaks of the numbers of its batches. */
-    private static Throwable ofOneShard(Throwable failure, int number) {
+    private static Throwable ofOneShard(Throwable failure, int number, String outcome) {
         if (!(Futures.cause(failure) instanceof BraidException why) || why.isRetryable()) {
             return failure;
         }
         String reason = why.code() == ErrorCode.CONFLICT
                 ? "Number " + number + " was used for other changes, or came after a higher one."
                 : why.getMessage();
-        return new BraidException(why.code(), reason + " Some of this request's changes may be saved.");
+        return new BraidException(why.code(), reason + " " + outcome);
     }
 
     private static Authenticator.Way wayOf(Exchange exchange, Bytes body) {

@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
@@ -53,14 +54,22 @@ public final class Parts {
             return table;
         }
 
+        public CheckNumber toCheck(Numbers numbers) {
+            return new CheckNumber(table.id(), toBatch(numbers, Bytes.EMPTY), changes.view().checksum());
+        }
+
         Batch toBatch(Numbers numbers) {
+            return toBatch(numbers, changes.view());
+        }
+
+        private Batch toBatch(Numbers numbers, Bytes content) {
             return new Batch(
                             shard,
                             numbers.session,
                             numbers.since,
                             numbers.number,
                             numbers.acknowledged,
-                            changes.view(),
+content,
                             true,
                             numbers.recoveries)
                     .forTables(count * table.identity());
