@@ -11,3 +11,6 @@ partitions. That is the order which Braid promises. The manual promises none bet
 **Test.** `streams-drops-backfilled-records`, which is expected to fail.
 
 **Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.
+
+**Listed again (JN8, DC4).** `KafkaLimitsTest.aBackfillKeepsTheOrderOfItsTimestamps` shows it, and is expected to fail. Wednesday's record is acknowledged, and may be read, before Tuesday's is sent to another partition.
+Both keys hash to one stream. Braid can then only put Tuesday behind Wednesday or refuse it, and any two sound producers whose clocks differ send the same.

@@ -32,3 +32,10 @@ Healthy partitions waited 16.7 s at most, and had no record twice. kafka/06 pass
 
 **That second fix (09fe3684) is undone too.** A tester showed that each hand-back uses up a retry: with `retries` of 2 to 10, a 22 s outage failed
 525 of 1,710 records, and none before. It also saved the batch under way twice after 15 s instead of 60. The bug is open again for all clients.
+
+## Why no third fix was tried
+
+Kafka's protocol answers a connection's requests in order. So the healthy batch's answer needs one for the stuck batch first. Success would be false, and a final error fails records that waiting would save.
+A retriable error is the two fixes above, and a hang-up is the same to a client. No fix exists on one connection.
+
+For pinned tables, the metadata could name a broker for each shard, so that clients open a connection for each. That changes how all clients are routed, and was not built. A hashed table's batch spans all shards, so it would not help there.

@@ -13,3 +13,6 @@ A trace of the batch would have recognised it exactly, but would refuse for ever
 **Cost.** Such a program fails six times, not once. A batch that expires in the client before any refusal arrives is reported only as a timeout.
 
 **Test.** `ToldWritersTest.aProducerIsToldThoughItTookANewEpochWithoutGettingTheRefusal`.
+
+**Still open (JN21).** `alsoIfTheRefusedBatchHasExpiredMeanwhile` shows the expired batch with hand-made batches, and is expected to fail. The node sees the same bytes whether the refusal arrived just before the connection broke, or did not.
+To refuse each new epoch until one comes on the connection of the last refusal would close it, and would fail a producer that was told again at each reconnection. That was not built. The program does get an error, the timeout, before its next success.

@@ -26,3 +26,9 @@ producer, stored before the record is. These were reasoned about, and not built:
 **Test.** `KeyOrderTest`, and the known issue `spread-key-unnoticed-after-restart`.
 
 **Since 0.6.0.** [Pinned tables](../pinned-tables.md) says what changed. What remains is a limit in the manual, and no known issue.
+
+## Why state in a shard does not close it (DC3)
+
+Let a producer send the keys A to partition 1, and then the keys B, with earlier timestamps, to partition 0. The second batch is sound just if A and B are disjoint. To decide that takes memory in proportion to A, wherever it is kept,
+and A grows for as long as the client holds the second batch back. So a guard of bounded size misses keys or refuses sound producers. A bounded one in the shards would catch more restarts than today's. It was not built.
+It is listed again, with `KafkaLimitsTest.aKeyThatIsSentToTwoPartitionsEndsOnItsLastValue`.

@@ -108,7 +108,7 @@ final class JournalExpiry {
             if (shard.checkpointedStamp() >= stamp) {
                 isCheckpointed = true;
             } else if (shard.replica().isLeader() && shard.isWrittenSinceSeal()) {
-                Futures.whenDone(loop, shard.submit(new Command.Seal(false)), sealed -> {}, deposed -> {});
+                Futures.whenDone(loop, shard.submit(new Command.Seal(false)), done -> {}, deposed -> {});
             }
         }
         if (isCheckpointed) {

@@ -1,13 +1,13 @@
 package braid.shard;
 
 import braid.link.LinkProtocol.Failure;
-import braid.protocol.WriteProtocol.NumberChecked;
-import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.CheckNumber;
+import braid.protocol.WriteProtocol.NumberChecked;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -592,9 +592,9 @@ public final class Shard implements StateMachine {
     private void checkpoint(Entry last, Manifest manifest, Bytes state) {
         checkpointBytes = state.length();
         unlessReplaced(replica.checkpoint(last.index(), state), durable -> {
-checkpointedStamp = last.stamp();
-logs.onCheckpointed(manifest);
-});
+            checkpointedStamp = last.stamp();
+            logs.onCheckpointed(manifest);
+        });
     }
 
     /** Goes on once a step is done, unless the shard's state has been replaced or removed meanwhile. */

@@ -1,7 +1,5 @@
 package braid.shard;
 
-import braid.protocol.WriteProtocol.NumberChecked;
-import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -9,6 +7,8 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Allow;
+import braid.protocol.WriteProtocol.CheckNumber;
+import braid.protocol.WriteProtocol.NumberChecked;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Message;
 import braid.wire.Tag;

@@ -1,7 +1,5 @@
 package braid.shard;
 
-import braid.shard.ShardProtocol.JudgeNumber;
-import braid.protocol.WriteProtocol.CheckNumber;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -17,6 +15,7 @@ import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.raft.Checkpoint;
 import braid.replication.Replica;
 import braid.replication.Replicas;
@@ -26,6 +25,7 @@ import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.FindEnd;
+import braid.shard.ShardProtocol.JudgeNumber;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
 import braid.shard.ShardProtocol.ReadClosedStamp;
@@ -296,8 +296,14 @@ public final class Shards {
                 ReadRegisters.class,
                 (shard, read) -> shard.close(Stamps.NONE)
                         .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
-        dispatcher.serve(CheckNumber.class, (link, check) -> context.leaders().call(new JudgeNumber(check.empty().shard(), check)));
-        serve(JudgeNumber.class, (shard, judge) -> CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
+        dispatcher.serve(
+                CheckNumber.class,
+                (link, check) ->
+                        context.leaders().call(new JudgeNumber(check.empty().shard(), check)));
+        serve(
+                JudgeNumber.class,
+                (shard, judge) ->
+                        CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
         LossJudge.serve(this, context.catalog());
     }

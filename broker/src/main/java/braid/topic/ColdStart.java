@@ -81,7 +81,9 @@ final class ColdStart {
     }
 
     static List<Integer> intakesOf(Shard shard) {
-        return shard.registers().under(SENDERS).stream().map(ColdStart::intakeOf).toList();
+        return shard.registers().under(SENDERS).stream()
+                .map(ColdStart::intakeOf)
+                .toList();
     }
 
     private static int intakeOf(Register sender) {

@@ -2,8 +2,6 @@ package braid.topic;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.topic.TopicProtocol.EraseParts;
-import braid.shard.ErasureNote;
 import braid.catalog.Catalog.Recovery;
 import braid.host.HeapShare;
 import braid.host.Loop;
@@ -22,6 +20,7 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Confirmations;
+import braid.shard.ErasureNote;
 import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
 import braid.shard.Registers.Put;
@@ -29,6 +28,7 @@ import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.topic.TopicProtocol.Backlog;
 import braid.topic.TopicProtocol.CheckReservation;
+import braid.topic.TopicProtocol.EraseParts;
 import braid.topic.TopicProtocol.ReservationState;
 import braid.wire.Records;
 import java.util.ArrayDeque;
@@ -289,7 +289,8 @@ final class Intake {
                 .flatMap(round -> round.batches().stream())
                 .anyMatch(part -> part.shard() == parts.target() && part.number() <= parts.through());
         if (areStored) {
-            throw new BraidException(ErrorCode.BUSY, "The intake of shard " + shard.id() + " still has those parts.", 200);
+            throw new BraidException(
+                    ErrorCode.BUSY, "The intake of shard " + shard.id() + " still has those parts.", 200);
         }
         return ErasureNote.cover(shard, storedHeadStamp());
     }

@@ -78,7 +78,9 @@ public final class TopicService implements Shards.Observer {
         shards.serve(Reserve.class, (shard, reserve) -> topics.reserve(shards, shard, reserve.reservation()));
         shards.serve(
                 CheckReservation.class, (shard, check) -> topics.intakeOf(shard).check(check));
-        shards.serve(EraseParts.class, (shard, parts) -> topics.intakeOf(shard).erase(parts).thenApply(Stamped::new));
+        shards.serve(
+                EraseParts.class,
+                (shard, parts) -> topics.intakeOf(shard).erase(parts).thenApply(Stamped::new));
         TrimNotices.start(context, shards);
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);

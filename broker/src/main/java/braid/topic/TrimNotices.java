@@ -43,7 +43,8 @@ final class TrimNotices {
         Futures.whenDone(
                 context.loop(),
                 Futures.all(ColdStart.intakesOf(shard).stream()
-                        .map(intake -> context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
+                        .map(intake ->
+                                context.leaders().call(new EraseParts(intake, shard.id(), shard.lastPartFrom(intake))))
                         .toList()),
                 all -> {
                     told.put(shard.id(), trimmed);

@@ -34,6 +34,7 @@ final class Broker {
     final MemoryBudget budget;
     final Lookups lookups;
     final ReadThrottle inflow;
+    final StuckWrites stuckWrites;
     final ByteBufAllocator allocator;
     final Callers<Caller> callers;
 
@@ -52,6 +53,7 @@ final class Broker {
         this.callers = new Callers<>(context, (secret, token) -> new Caller(context, secret, token));
         this.lookups = new Lookups(budget);
         this.inflow = new ReadThrottle(budget);
+        this.stuckWrites = new StuckWrites(context, budget);
         this.startedAt = loop.nowMicros();
         this.complaints = new RefusalLog(loop);
         this.directory = new CoordinatorLocator(loop, own.client, context.nodeId());

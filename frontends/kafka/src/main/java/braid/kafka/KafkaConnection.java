@@ -108,6 +108,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final MemoryBudget.Share remembered;
     private final ReadThrottle.Lane lane;
     private final Leftovers leftovers;
+    private final StuckWrites.Ledger ledger;
 
     /** The table and token of its last write. A request is admitted before it is read, so that stands for the next. */
     private volatile String account = "";
@@ -151,6 +152,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.frames = new FrameReader(unfinished, (int)
                 Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.ampleLimit() / 3)));
+        this.ledger = broker.stuckWrites.new Ledger(writes, budget.newShare(channel.eventLoop(), this::evictStuckWrites).chargedTo(channel));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()
@@ -211,7 +213,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Says that the present request writes, and whether its sender expects an answer. */
     void onWrite(String topic, boolean wantsReply) {
-        account = (topic.length() > Caller.MAX_NAME_CHARS ? "" : topic) + " " + MemoryBudget.tokenOf(channel);
+        account = accountOf(topic);
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
         errand.setOutlastsPauses(leftovers.mustBeSaved());
@@ -371,6 +373,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private boolean hasRoomFor(int arriving) {
         long backlog = backlogBytes.get();
+        if (broker.stuckWrites.areMany() && (backlog > 0 || arriving > MemoryBudget.SMALL_BYTES) && isForAStuckTable(backlog)) {
+            return false;
+        }
         if (backlog == 0) {
             return arriving <= MemoryBudget.SMALL_BYTES
                     || (budget.admitsInTurn(account, arriving) && lane.admits(account));
@@ -381,11 +386,23 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 && budget.admitsInTurn(account, backlog + arriving);
     }
 
+    private boolean isForAStuckTable(long backlog) {
+        String topic = WriteHead.firstTopicOf(frames.peek(WriteHead.BYTES));
+        return topic != null ? broker.stuckWrites.include(accountOf(topic)) : backlog > 0 && broker.stuckWrites.include(account);
+    }
+
+    private String accountOf(String topic) {
+        return (topic.length() > Caller.MAX_NAME_CHARS ? "" : topic) + " " + MemoryBudget.tokenOf(channel);
+    }
+
     /** Counts memory of the present write, and returns what gives it back. */
     Runnable countWrite(long bytes) {
-        String charged = account;
-        budget.addWork(charged, bytes);
-        return () -> budget.addWork(charged, -bytes);
+        return ledger.count(account, bytes, awaitsAnswersToWrites);
+    }
+
+    private void evictStuckWrites() {
+        cutOff("its writes waited for a shard without a majority");
+        broker.loop.execute(ledger::end);
     }
 
     /** Frees what has not started. A write that has is answered first, or its producer would send it again. */
@@ -450,6 +467,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         broker.forget(this);
         login.end();
         remembered.close();
+        ledger.end();
         closeListener.run();
         advance();
     }

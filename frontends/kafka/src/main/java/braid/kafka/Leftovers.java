@@ -24,13 +24,6 @@ import java.nio.ByteBuffer;
  * them would be evicted. So Netty's read is made to find nothing, and the rest is read here whenever more is asked for.
  */
 final class Leftovers {
-    /** A write says in its first bytes whether it wants an answer, after the client's name. */
-    private static final int HEAD_BYTES = 1 << 10;
-
-    private static final int NAME_AT = 8;
-    private static final int FIRST_WITH_TRANSACTION = 3;
-    private static final int FIRST_FLEXIBLE = 9;
-
     private final Channel channel;
     private final FrameReader frames;
 
@@ -46,7 +39,7 @@ final class Leftovers {
 
     /** To be called on the socket's thread, with each whole write. */
     void onWrite(ByteBuffer request) {
-        if (!wantsAnswers && !hasNoAcks(request)) {
+        if (!wantsAnswers && !WriteHead.hasNoAcks(request)) {
             wantsAnswers = true;
         }
         hasWritten = true;
@@ -67,24 +60,8 @@ final class Leftovers {
         return () -> new PacedReads((ExtendedHandle) reads.newHandle());
     }
 
-    /** Returns whether this is a write with acks=0, or enough of the start of one to tell. */
-    static boolean hasNoAcks(ByteBuffer request) {
-        if (!KafkaConnection.isWrite(request) || request.limit() < NAME_AT + Short.BYTES) {
-            return false;
-        }
-        int version = request.getShort(Short.BYTES);
-        int at = NAME_AT + Short.BYTES + Math.max(0, request.getShort(NAME_AT));
-        if (version < FIRST_WITH_TRANSACTION) {
-            return request.limit() >= at + Short.BYTES && request.getShort(at) == 0;
-        }
-        // Two bytes say that there is no transaction, and in a flexible version that the header has no tagged fields.
-        return request.limit() >= at + 2 * Short.BYTES
-                && request.getShort(at) == (version < FIRST_FLEXIBLE ? -1 : 0)
-                && request.getShort(at + Short.BYTES) == 0;
-    }
-
     private boolean mayWait() {
-        return hasWritten ? !wantsAnswers : hasNoAcks(ByteBuffer.wrap(frames.peek(HEAD_BYTES)));
+        return hasWritten ? !wantsAnswers : WriteHead.hasNoAcks(ByteBuffer.wrap(frames.peek(WriteHead.BYTES)));
     }
 
     /** Reads one buffer for each request, where Netty would read on to the end. */

@@ -175,12 +175,16 @@ final class Produce {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        long length = decoded.changes().length();
+        long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         if (decoded.batch().hasProducerId()) {
             call.connection().handover.onIdempotentWrite();
         } else {
             CompletableFuture<?> elsewhere = call.connection().handover.admit(call, table);
             if (elsewhere != null) {
-                return elsewhere;
+                // Or producers that begin together would all be admitted into the same room.
+                Runnable giveBack = call.connection().countWrite(bytes);
+                return elsewhere.whenComplete((done, failure) -> giveBack.run());
             }
         }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -191,8 +195,6 @@ final class Produce {
                 return earlier;
             }
         }
-        long length = decoded.changes().length();
-        long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         Runnable giveBack = call.connection().countWrite(bytes);
         onStarted.accept(completedFuture(decoded)
                 .thenCompose(batch -> save(table, answer, batch, assurance))

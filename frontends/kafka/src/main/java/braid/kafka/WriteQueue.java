@@ -18,6 +18,7 @@ import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ final class WriteQueue {
 
     /** For each shard with a batch under way, what is to follow that. */
     private final Map<Integer, ArrayDeque<Piece>> following = new HashMap<>();
+
+    /** And when that batch was begun. */
+    private final Map<Integer, Long> begunAt = new HashMap<>();
 
     private long unsavedBytes;
 
@@ -88,6 +92,13 @@ final class WriteQueue {
                 .thenCompose(confirmed -> writes.get(0))
                 .exceptionallyCompose(
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
+    }
+
+    /** Returns the shards that have not answered a batch which was begun by this time. */
+    BitSet awaitedSince(long time) {
+        BitSet shards = new BitSet();
+        begunAt.forEach((shard, since) -> shards.set(shard, since <= time));
+        return shards;
     }
 
     private static Parts divide(Feed feed, Bytes changes) {
@@ -139,8 +150,10 @@ final class WriteQueue {
     private void sendNext(Caller caller, int shard, ArrayDeque<Piece> queue) {
         if (queue.isEmpty()) {
             following.remove(shard);
+            begunAt.remove(shard);
             return;
         }
+        begunAt.put(shard, loop.nowMicros());
         List<Piece> pieces = new ArrayList<>(List.of(queue.remove()));
         Part batch = pieces.get(0).part;
         List<Integer> starts = new ArrayList<>(List.of(0));

@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.common.utils.Utils;
 import braid.local.ClusterPlan;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
@@ -107,12 +108,24 @@ final class LeftoversTest {
                     var header = new RequestHeader(ApiKeys.PRODUCE, version, client, 0);
                     ByteBuffer request =
                             RequestUtils.serialize(header.data(), header.headerVersion(), write(acks, "k"), version);
-                    assertThat(Leftovers.hasNoAcks(request)).isEqualTo(acks == 0);
+                    assertThat(WriteHead.hasNoAcks(request)).isEqualTo(acks == 0);
                     int needed = 14 + (client == null ? 0 : client.length());
                     for (int length = request.limit(); length >= 0; length--) {
-                        assertThat(Leftovers.hasNoAcks(request.limit(length))).isEqualTo(acks == 0 && length >= needed);
+                        assertThat(WriteHead.hasNoAcks(request.limit(length))).isEqualTo(acks == 0 && length >= needed);
                     }
                 }
+            }
+        }
+    }
+
+    @Test
+    void theStartOfAWriteNamesItsTopicOrNone() {
+        for (short version = 3; version <= 12; version++) {
+            var header = new RequestHeader(ApiKeys.PRODUCE, version, "some-client", 0);
+            byte[] request = Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), write(1, "k"), version));
+            assertThat(WriteHead.firstTopicOf(Arrays.copyOf(request, 50))).isEqualTo("flood");
+            for (int length = 0; length < 50; length++) {
+                assertThat(WriteHead.firstTopicOf(Arrays.copyOf(request, length))).isIn("flood", null);
             }
         }
     }

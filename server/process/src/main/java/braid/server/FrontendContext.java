@@ -130,6 +130,11 @@ public final class FrontendContext {
         return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
     }
 
+    /** Fails after some seconds if one of the shards has no majority, or none that this node reaches. */
+    public CompletableFuture<Void> requireMajorities(BitSet shards) {
+        return confirm(shards, recoveries);
+    }
+
     /** A connection of a Kafka client. */
     public interface PlainSender extends PlainProducers.Sender {}
 

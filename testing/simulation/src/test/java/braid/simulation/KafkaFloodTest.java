@@ -2,6 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import braid.client.ReadOptions;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -108,6 +110,58 @@ final class KafkaFloodTest extends Story {
         assertThat(stalling.wasSaved()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 900000", "1, 16000", "8, 900000"})
+    void writesThatWaitForAShardWithoutAMajorityLeaveRoomForOthers(int tables, int valueBytes) {
+        floodAShardWithoutAMajority(40, tables, -1, valueBytes);
+
+        assertThat(isAWriteToAHealthyShardSaved()).isTrue();
+    }
+
+    @ExpectedToFail
+    void soDoThoseWithoutAcks() {
+        floodAShardWithoutAMajority(40, 8, 0, LARGE_BYTES);
+
+        assertThat(isAWriteToAHealthyShardSaved()).as(ExpectedToFail.SYMPTOM).isTrue();
+    }
+
+    @Test
+    void andAreSavedOnceWhenItIsBack() {
+        List<Client> flood = floodAShardWithoutAMajority(20, 1, -1, LARGE_BYTES);
+        assertThat(isAWriteToAHealthyShardSaved()).isTrue();
+        await(() -> flood.stream().allMatch(each -> each.closed || each.isAnswered()));
+
+        assertThat(flood).allMatch(Client::wasSaved);
+        assertThat(read(ReadOptions.feed("stuck0").untilNow()).size()).isEqualTo(flood.size());
+    }
+
+    private List<Client> floodAShardWithoutAMajority(int producers, int tables, int acks, int valueBytes) {
+        IntStream.range(0, tables).forEach(i -> world.await(cluster.operator.admin().createTable("stuck" + i, 20, "", 1)));
+        assertThat(cluster.replicasOf(1)).doesNotContain(node(0));
+        cluster.replicasOf(1).subList(0, 2).forEach(node -> node.host.crash());
+        List<Client> flood = IntStream.range(0, producers).mapToObj(i -> producer()).toList();
+        for (int i = 0; i < producers; i++) {
+            Bytes request = produce("stuck" + i % tables, keyIn(1), acks, valueBytes);
+            for (int sent = 0; sent < LARGE_BYTES; sent += valueBytes) {
+                flood.get(i).socket.send(request);
+            }
+            world.runFor(20_000);
+        }
+        pass(20);
+        return flood;
+    }
+
+    /** It also ends the outage. */
+    private boolean isAWriteToAHealthyShardSaved() {
+        Client healthy = producer();
+        healthy.socket.send(produce("orders", keyIn(0), -1, LARGE_BYTES));
+        pass(5);
+        boolean wasSaved = healthy.wasSaved();
+        cluster.nodes.stream().filter(node -> !node.isRunning()).forEach(SimNode::restart);
+        awaitHealth();
+        return wasSaved;
+    }
+
     private Duration timeOfSmallRequests() {
         int count = 500;
         Client client = producer();
@@ -131,10 +185,14 @@ final class KafkaFloodTest extends Story {
     }
 
     private Bytes produce(int valueBytes) {
-        var record = new SimpleRecord(0, Bytes.utf8(keyIn(1)).copy(), new byte[valueBytes]);
+        return produce("orders", keyIn(1), -1, valueBytes);
+    }
+
+    private Bytes produce(String table, String key, int acks, int valueBytes) {
+        var record = new SimpleRecord(0, Bytes.utf8(key).copy(), new byte[valueBytes]);
         var data = new PartitionProduceData().setRecords(MemoryRecords.withRecords(Compression.NONE, record));
-        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-        request.topicData().add(new TopicProduceData().setName("orders").setPartitionData(List.of(data)));
+        var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
+        request.topicData().add(new TopicProduceData().setName(table).setPartitionData(List.of(data)));
         ByteBuffer body = RequestUtils.serialize(HEADER.data(), HEADER.headerVersion(), request, HEADER.apiVersion());
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
         return Bytes.of(frame.putInt(body.remaining()).put(body).array());

@@ -49,6 +49,17 @@ final class KafkaLimitsTest extends Story {
         assertThat(values()).as(ExpectedToFail.SYMPTOM).endsWith("shipped");
     }
 
+    /** Each of the producer's partitions rises in time, as it would on Kafka. */
+    @ExpectedToFail
+    void aBackfillKeepsTheOrderOfItsTimestamps() {
+        produce(0, 0, Bytes.utf8("one"), "monday", 1_000);
+        produce(0, 1, Bytes.utf8("one"), "wednesday", 3_000);
+        produce(1, 0, Bytes.utf8("other"), "tuesday", 2_000);
+
+        assertThat(values()).containsExactlyInAnyOrder("monday", "tuesday", "wednesday");
+        assertThat(values()).as(ExpectedToFail.SYMPTOM).endsWith("wednesday");
+    }
+
     private void produce(int partition, int sequence, @Nullable Bytes key, String value, long timestamp) {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(record, key, partition, Bytes.utf8(value), Bytes.EMPTY, Bytes.EMPTY, timestamp);

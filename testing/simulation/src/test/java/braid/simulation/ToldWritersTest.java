@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How often writers that can keep no position are told of a loss, and how they go on. */
 final class ToldWritersTest extends Story {
     private long producer;
+    private long connection;
     private Answered answered = Answered.nothingIn(0);
 
     @Test
@@ -59,6 +60,18 @@ final class ToldWritersTest extends Story {
         assertThat(produce(0, sequence, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produce(1, 0, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produce(2, 0, "new", 4)).isNull();
+    }
+
+    @ExpectedToFail
+    void alsoIfTheRefusedBatchHasExpiredMeanwhile() {
+        startProducer();
+        var backup = backUp();
+        assertThat(produce(0, 0, "lost", 2)).isNull();
+        restore(backup, Duration.ZERO);
+        assertThat(produce(0, 1, "its refusal never arrives", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        connection++;
+
+        assertThat(produce(1, 0, "new", 4)).as(ExpectedToFail.SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
     @Test
@@ -168,7 +181,7 @@ final class ToldWritersTest extends Story {
                 1,
                 record.view(),
                 0,
-                new ProducerConnection(0, Client.OTHER, answered));
+                new ProducerConnection(connection, Client.OTHER, answered));
         var refusal = world.await(cluster.operator.call(new Produce(0, List.of(batch))))
                 .outcomes()
                 .get(0)
