@@ -13,3 +13,6 @@ It keeps a trace of the last one, so a refusal that is lost does not count twice
 **Cost.** Such a producer still fails up to that many batches in a partition. A mark has two more fields at the end of its traces.
 
 **Test.** `KafkaProducersTest.producerWhoseTimestampsDoNotRiseGoesOnAfterManyConnections`.
+
+**Still open (DC33).** `andGetsNoErrorForANewRecord` is expected to fail. A mark cannot compare the content of batches whose traces it has dropped, and no client says which answers it got on a connection that it has left.
+So each further connection needs room for five more traces, and a larger mark only moves the limit. No fix was built.

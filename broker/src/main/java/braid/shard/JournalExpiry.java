@@ -1,10 +1,10 @@
 package braid.shard;
 
-import braid.model.Stamps;
 import braid.catalog.Catalog;
 import braid.history.History;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.model.Stamps;
 import java.util.HashMap;
 import java.util.Map;
 

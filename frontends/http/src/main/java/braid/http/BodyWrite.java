@@ -1,7 +1,5 @@
 package braid.http;
 
-import java.util.stream.IntStream;
-import java.util.function.BiFunction;
 import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.json.Receipt;
@@ -20,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * The changes of one request, on their way to the shards. The same request becomes the same batches at any frontend. So if
@@ -58,8 +58,10 @@ final class BodyWrite {
     CompletableFuture<?> check(BiFunction<Part, Integer, CompletableFuture<Void>> checker) {
         List<CompletableFuture<Void>> checks = new ArrayList<>();
         if (lines.size() > 1) {
-            parts.byShard().values().forEach(inOrder -> IntStream.range(0, inOrder.size())
-                    .forEach(index -> checks.add(checker.apply(inOrder.get(index), index))));
+            parts.byShard()
+                    .values()
+                    .forEach(inOrder -> IntStream.range(0, inOrder.size())
+                            .forEach(index -> checks.add(checker.apply(inOrder.get(index), index))));
         }
         return Futures.all(checks);
     }

@@ -1,7 +1,5 @@
 package braid.http;
 
-import braid.protocol.WriteProtocol.CheckNumber;
-import java.util.function.IntFunction;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -18,6 +16,7 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.server.BatchSender;
 import braid.server.Parts.Numbers;
 import braid.server.PlainSessions;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Writing to a table. A body is checked whole before any of it is saved. */
 final class WriteRoutes {
@@ -178,24 +178,43 @@ final class WriteRoutes {
                             return histories
                                     .recoveriesKnownTo(writer, described, exchange.client())
                                     .thenComposeAsync(
-                                            recoveries -> saveOnce(exchange, errand, sender, patienceMicros, write, writer, number, recoveries),
+                                            recoveries -> saveOnce(
+                                                    exchange,
+                                                    errand,
+                                                    sender,
+                                                    patienceMicros,
+                                                    write,
+                                                    writer,
+                                                    number,
+                                                    recoveries),
                                             site.loop);
                         },
                         site.loop);
     }
 
     private CompletableFuture<List<Saved>> saveOnce(
-            Exchange exchange, WriteScope errand, BatchSender sender, long patienceMicros, BodyWrite write, WriterId writer, int number, int recoveries) {
+            Exchange exchange,
+            WriteScope errand,
+            BatchSender sender,
+            long patienceMicros,
+            BodyWrite write,
+            WriterId writer,
+            int number,
+            int recoveries) {
         long first = (long) number * BodyWrite.PARTS;
-        IntFunction<Numbers> numbers = index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
+        IntFunction<Numbers> numbers =
+                index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
         long deadline = site.loop.nowMicros() + patienceMicros;
         return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index))))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        ofOneShard(failure, number - 1, "This attempt saved nothing, but changes of an earlier one may be saved.")))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
+                        failure,
+                        number - 1,
+                        "This attempt saved nothing, but changes of an earlier one may be saved.")))
                 .thenComposeAsync(
-                        checked -> write.save((part, index) -> sender.save(errand, part, numbers.apply(index), deadline - site.loop.nowMicros())
-                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                                        ofOneShard(failure, number - 1, "Some of this request's changes may be saved.")))),
+                        checked -> write.save((part, index) -> sender.save(
+                                        errand, part, numbers.apply(index), deadline - site.loop.nowMicros())
+                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
+                                        failure, number - 1, "Some of this request's changes may be saved.")))),
                         site.loop);
     }
 

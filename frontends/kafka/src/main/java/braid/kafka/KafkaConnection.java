@@ -152,7 +152,10 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .chargedTo(channel);
         this.frames = new FrameReader(unfinished, (int)
                 Math.max(REQUEST_BYTES, Math.min(WRITE_BYTES, budget.ampleLimit() / 3)));
-        this.ledger = broker.stuckWrites.new Ledger(writes, budget.newShare(channel.eventLoop(), this::evictStuckWrites).chargedTo(channel));
+        this.ledger = broker.stuckWrites
+        .new Ledger(
+                writes,
+                budget.newShare(channel.eventLoop(), this::evictStuckWrites).chargedTo(channel));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()
@@ -373,7 +376,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private boolean hasRoomFor(int arriving) {
         long backlog = backlogBytes.get();
-        if (broker.stuckWrites.areMany() && (backlog > 0 || arriving > MemoryBudget.SMALL_BYTES) && isForAStuckTable(backlog)) {
+        if (broker.stuckWrites.areMany()
+                && (backlog > 0 || arriving > MemoryBudget.SMALL_BYTES)
+                && isForAStuckTable(backlog)) {
             return false;
         }
         if (backlog == 0) {
@@ -388,7 +393,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private boolean isForAStuckTable(long backlog) {
         String topic = WriteHead.firstTopicOf(frames.peek(WriteHead.BYTES));
-        return topic != null ? broker.stuckWrites.include(accountOf(topic)) : backlog > 0 && broker.stuckWrites.include(account);
+        return topic != null
+                ? broker.stuckWrites.include(accountOf(topic))
+                : backlog > 0 && broker.stuckWrites.include(account);
     }
 
     private String accountOf(String topic) {

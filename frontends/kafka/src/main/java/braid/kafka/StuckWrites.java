@@ -97,10 +97,14 @@ final class StuckWrites {
         /** To be called when the writes are withdrawn. They are work again until they have noticed. */
         void end() {
             isEnding = true;
-            charges.stream().filter(charge -> charge.isStuck).map(charge -> charge.account).distinct().forEach(account -> {
-                add(account, 1);
-                context.loop().schedule(RETURN_MICROS, () -> add(account, -1));
-            });
+            charges.stream()
+                    .filter(charge -> charge.isStuck)
+                    .map(charge -> charge.account)
+                    .distinct()
+                    .forEach(account -> {
+                        add(account, 1);
+                        context.loop().schedule(RETURN_MICROS, () -> add(account, -1));
+                    });
             charges.forEach(charge -> setWork(charge, true));
             share.close();
         }
@@ -121,7 +125,9 @@ final class StuckWrites {
             }
             List<Charge> waiting = List.copyOf(charges);
             Futures.whenDone(context.loop(), context.requireMajorities(slow), shown -> lookLater(), refusal -> {
-                waiting.stream().filter(charge -> charges.contains(charge) && !charge.isStuck).forEach(this::onStuck);
+                waiting.stream()
+                        .filter(charge -> charges.contains(charge) && !charge.isStuck)
+                        .forEach(this::onStuck);
                 lookLater();
             });
         }

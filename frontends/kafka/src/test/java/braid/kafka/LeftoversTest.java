@@ -2,7 +2,6 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.common.utils.Utils;
 import braid.local.ClusterPlan;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,10 +122,12 @@ final class LeftoversTest {
     void theStartOfAWriteNamesItsTopicOrNone() {
         for (short version = 3; version <= 12; version++) {
             var header = new RequestHeader(ApiKeys.PRODUCE, version, "some-client", 0);
-            byte[] request = Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), write(1, "k"), version));
+            byte[] request = Utils.toArray(
+                    RequestUtils.serialize(header.data(), header.headerVersion(), write(1, "k"), version));
             assertThat(WriteHead.firstTopicOf(Arrays.copyOf(request, 50))).isEqualTo("flood");
             for (int length = 0; length < 50; length++) {
-                assertThat(WriteHead.firstTopicOf(Arrays.copyOf(request, length))).isIn("flood", null);
+                assertThat(WriteHead.firstTopicOf(Arrays.copyOf(request, length)))
+                        .isIn("flood", null);
             }
         }
     }

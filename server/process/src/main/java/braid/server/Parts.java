@@ -1,12 +1,12 @@
 package braid.server;
 
-import braid.protocol.WriteProtocol.CheckNumber;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.CheckNumber;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
@@ -55,7 +55,8 @@ public final class Parts {
         }
 
         public CheckNumber toCheck(Numbers numbers) {
-            return new CheckNumber(table.id(), toBatch(numbers, Bytes.EMPTY), changes.view().checksum());
+            return new CheckNumber(
+                    table.id(), toBatch(numbers, Bytes.EMPTY), changes.view().checksum());
         }
 
         Batch toBatch(Numbers numbers) {
@@ -69,7 +70,7 @@ public final class Parts {
                             numbers.since,
                             numbers.number,
                             numbers.acknowledged,
-content,
+                            content,
                             true,
                             numbers.recoveries)
                     .forTables(count * table.identity());

@@ -2,8 +2,6 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import braid.client.ReadOptions;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -24,6 +22,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kafka producers without idempotence at a node whose connections may take 16 MiB. */
 final class KafkaFloodTest extends Story {
@@ -136,10 +136,12 @@ final class KafkaFloodTest extends Story {
     }
 
     private List<Client> floodAShardWithoutAMajority(int producers, int tables, int acks, int valueBytes) {
-        IntStream.range(0, tables).forEach(i -> world.await(cluster.operator.admin().createTable("stuck" + i, 20, "", 1)));
+        IntStream.range(0, tables)
+                .forEach(i -> world.await(cluster.operator.admin().createTable("stuck" + i, 20, "", 1)));
         assertThat(cluster.replicasOf(1)).doesNotContain(node(0));
         cluster.replicasOf(1).subList(0, 2).forEach(node -> node.host.crash());
-        List<Client> flood = IntStream.range(0, producers).mapToObj(i -> producer()).toList();
+        List<Client> flood =
+                IntStream.range(0, producers).mapToObj(i -> producer()).toList();
         for (int i = 0; i < producers; i++) {
             Bytes request = produce("stuck" + i % tables, keyIn(1), acks, valueBytes);
             for (int sent = 0; sent < LARGE_BYTES; sent += valueBytes) {

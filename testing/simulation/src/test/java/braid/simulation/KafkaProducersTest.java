@@ -194,6 +194,19 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).hasSize(21).doesNotHaveDuplicates();
     }
 
+    @ExpectedToFail
+    void andGetsNoErrorForANewRecord() {
+        start(1, 3);
+        for (int sent = 0; sent < 20; sent++) {
+            assertThat(produce(0, via(1 + sent / 5, timedBatch(1, 0, sent, 100 + sent))))
+                    .isEmpty();
+        }
+
+        assertThat(produce(0, timedBatch(1, 1, 0, 50)))
+                .as(ExpectedToFail.SYMPTOM)
+                .isEmpty();
+    }
+
     @Test
     void retryIsRefusedHoweverManyProducersCameSinceAndNewOnesAreNot() {
         start(1, 3);

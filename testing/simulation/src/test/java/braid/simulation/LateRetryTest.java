@@ -16,11 +16,14 @@ final class LateRetryTest extends Story {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(60)), SMALL), 20, 1);
         world.await(cluster.operator.admin().createTable("wide", 20_000, "", 1));
         TwoStreamWorker http = new TwoStreamWorker(this);
-        String body = IntStream.range(0, 10_000).mapToObj(i -> "{\"key\": \"" + i + "\", \"value\": \"v\"}\n").collect(joining());
+        String body = IntStream.range(0, 10_000)
+                .mapToObj(i -> "{\"key\": \"" + i + "\", \"value\": \"v\"}\n")
+                .collect(joining());
         String write = firstWriteOfANewWriter(http);
         JsonNode first = http.call(write, body);
         for (int others = 0; others < 140; others++) {
-            assertThat(SimHttp.errorIn(http.call(firstWriteOfANewWriter(http), body))).isNull();
+            assertThat(SimHttp.errorIn(http.call(firstWriteOfANewWriter(http), body)))
+                    .isNull();
         }
         pass(120);
 
@@ -32,6 +35,9 @@ final class LateRetryTest extends Story {
     }
 
     private static String firstWriteOfANewWriter(TwoStreamWorker http) {
-        return "POST /v1/tables/wide/changes?number=1&writer=" + http.call("POST /v1/tables/wide/writers", "").required("writer").asText();
+        return "POST /v1/tables/wide/changes?number=1&writer="
+                + http.call("POST /v1/tables/wide/writers", "")
+                        .required("writer")
+                        .asText();
     }
 }

@@ -2,10 +2,10 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HTTP writer breaks the rule on numbers: it sends other changes under one that it has used. */
 final class UsedNumberTest extends Story {
