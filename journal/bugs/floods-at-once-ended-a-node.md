@@ -21,6 +21,7 @@ With only the broker's shares converted, the node still ended, after 64 s. With 
 for a follower, which must copy instead. Speed was not measured. Under all floods at once node 0 made over a hundred full collections in a minute, and lost its leads for a while.
 
 **Left.** Each share may be overdrawn by one unit of work. Groups, subscriptions and replicas' rooms do not shrink. What is stored without a share squeezes the shares, but is itself never refused:
-90 bytes for each partition that was written, and up to 4 MB a shard for 10,000 writers' small receipts.
+90 bytes for each partition that was written, and up to 4 MB a shard for 10,000 writers' small receipts. After 10,500 HTTP writers of 400 changes each, one node with 12 shards held 108 MB in all, and went on.
+The floods also ran once beside 290 groups of 4,096 streams: no node ended, but one held 226 MB.
 
 **Test.** `FloodsTest`, which ends a node without the fix, and `HeapShareTest`.
