@@ -4,6 +4,9 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.TreeSet;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,7 +74,8 @@ public record Feed(
 
     /**
      * Returns a new feed. Its streams get equal shares of the keys if its tables fit that, and otherwise whole shards.
-     * A stream's home is the middle one of its shards, or in a pinned table's own feed the only one that has its changes.
+     * A stream's home is the middlemost of its shards that has a partition of it, or in a pinned table's own feed the only one
+     * that has its changes.
      */
     public static Feed create(
             int id, long identity, String name, List<Table> tables, List<String> prefixes, int streams) {
@@ -79,10 +83,11 @@ public record Feed(
         int shards = table.shards();
         Layout even = Layout.even(streams, shards);
         Layout layout = tables.stream().allMatch(each -> each.fits(even)) ? even : Layout.first(streams, shards);
+        BiPredicate<Long, Long> occupied = occupiedSlots(tables, prefixes);
         List<Integer> homes = IntStream.range(0, streams)
                 .mapToObj(s -> table.pinned() && table.id() == id
                         ? table.shardOf(s)
-                        : (int) ((layout.starts()[s] + layout.endOf(s, shards) - 1) / 2 / Table.SLOTS_PER_SHARD))
+                        : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied))
                 .toList();
         return new Feed(
                 id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of());
@@ -301,6 +306,27 @@ public record Feed(
         return horizons.stream()
                 .filter(horizon -> horizon.stream == stream)
                 .flatMap(horizon -> horizon.handOffs().stream());
+    }
+
+    /** Returns a test of whether a feed has a partition from one slot up to another. */
+    private static BiPredicate<Long, Long> occupiedSlots(List<Table> tables, List<String> prefixes) {
+        if (prefixes.isEmpty()) {
+            return (from, to) -> tables.stream().anyMatch(table -> !table.partitionsIn(from, to).isEmpty());
+        }
+        TreeSet<Long> slots = new TreeSet<>();
+        prefixes.forEach(prefix -> tables.forEach(table -> slots.add(table.slotOf(table.partitionOf(Bytes.utf8(prefix))))));
+        return (from, to) -> !slots.subSet(from, to).isEmpty();
+    }
+
+    private static int homeAmong(long start, long end, BiPredicate<Long, Long> occupied) {
+        int middle = (int) ((start + end - 1) / 2 / Table.SLOTS_PER_SHARD);
+        List<Integer> candidates = new ArrayList<>();
+        byShard(start, end, (shard, from, to) -> {
+            if (to - from == end - start || occupied.test(from, to)) {
+                candidates.add(shard);
+            }
+        });
+        return candidates.stream().min(Comparator.comparingInt(shard -> Math.abs(shard - middle))).orElse(middle);
     }
 
     /** Takes some slots of one shard. */

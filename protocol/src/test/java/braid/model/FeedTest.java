@@ -34,6 +34,23 @@ class FeedTest {
         }
     }
 
+    /** A stream stalls with its home. */
+    @Test
+    void aStreamThatHasPartitionsIsAtHomeWithOneOfThem() {
+        SplittableRandom random = new SplittableRandom(3);
+        for (int round = 0; round < 200; round++) {
+            Table table = new Table(random.nextInt(1, 50), "a", random.nextInt(1, 30), "/", random.nextInt(1, 40));
+            List<String> prefixes = random.nextBoolean() ? List.of() : List.of("one/", "other/");
+            Feed feed = Feed.create(100, 1, "f", List.of(table), prefixes, random.nextInt(1, 8));
+            for (int stream = 0; stream < feed.streams(); stream++) {
+                SortedMap<Integer, PartitionSet> owned = feed.partitionsOf(stream, feed.layout());
+                if (!owned.isEmpty()) {
+                    assertThat(owned).containsKey(feed.homes().get(stream));
+                }
+            }
+        }
+    }
+
     @Test
     void atTidewellAStreamDrawsOnThreeShardsWithItsHomeInTheMiddle() {
         Feed feed = Feed.create(2, 1, "f", List.of(new Table(1, "orders", 30_000, "", 96)), List.of(), 32);

@@ -1,0 +1,15 @@
+# A small table's stream stalled with a shard that never had any of it
+
+**Found by** an independent test of the core. It is in 0.6.0 too.
+
+**How it showed.** A table of one partition lay in shard 1. When shard 4 lost its majority, its stream and its Kafka topic gave nothing.
+
+**Cause.** A merger waits for its stream's home, and `Feed.create` chose the middle shard of the stream's slots, whether or not a partition lay there.
+
+**Fix.** The home is the middlemost shard with a partition of the stream, for prefix feeds too.
+
+**Left.** A home holds fences and is part of every cursor's epoch, so it never moves. Feeds that earlier releases made keep theirs, and so does a stream that has given its home's partitions away. The manual says that a stream needs its home.
+
+**Cost.** None.
+
+**Test.** `FeedTest.aStreamThatHasPartitionsIsAtHomeWithOneOfThem` failed without the fix. The tester's script passed once.
