@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `SaramaTest.groupWithDefaultSettingsCommits`. kafka/07 passed three times, and its control once.
+
+**The fix was half done,** as the next tester of clients found. The commit was stored, but Kafka's classes could not write its reply, so the node logged an internal error and hung up, once a second.
+The reply is now written as version 2, which has the same layout. The test also demands a clean log, and failed without this. The tester's script passed once.

@@ -3,6 +3,8 @@ package braid.kafka;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Readable;
 
 /** Reads version 1 of OffsetCommit, which Kafka's classes have dropped. Old sarama sends it, and tells its program of no failure. */
@@ -26,6 +28,11 @@ final class OldCommits {
                 topic.partitions().add(partition.setCommittedMetadata(readString(body)));
             }
         }
+    }
+
+    /** Returns the version in which to write a reply. That to an old commit is laid out as the next version's. */
+    static short layoutOf(ApiMessage reply, short version) {
+        return reply instanceof OffsetCommitResponseData && version == VERSION ? VERSION + 1 : version;
     }
 
     private static String readString(Readable body) {

@@ -29,12 +29,13 @@ final class ReplyWriter extends ByteBufferAccessor {
         ObjectSerializationCache strings = new ObjectSerializationCache();
         MessageSizeAccumulator size = new MessageSizeAccumulator();
         header.addSize(size, strings, request.replyHeaderVersion());
-        reply.addSize(size, strings, request.version());
+        short version = OldCommits.layoutOf(reply, request.version());
+        reply.addSize(size, strings, version);
 
         ReplyWriter out = new ReplyWriter(Integer.BYTES + size.sizeExcludingZeroCopy());
         out.writeInt(size.totalSize());
         header.write(out, strings, request.replyHeaderVersion());
-        reply.write(out, strings, request.version());
+        reply.write(out, strings, version);
         return out.join(allocator);
     }
 

@@ -86,6 +86,7 @@ class SaramaTest {
 
         cluster.braid.await(cluster.braid.writer().put("mail", "k", "last"));
         assertThat(read("mail")).containsExactly("last");
+        assertThat(cluster.nodes.running()).noneMatch(node -> cluster.hasLogged(node, "a bug in Braid"));
     }
 
     private void setRetention(Duration retention) {
