@@ -59,6 +59,9 @@ public final class Retention {
     private final TrimNotes notes;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
 
+    /** The sum of the shards' last stamps, which changes with each write. */
+    private long writtenBefore;
+
     public Retention(NodeContext context, Shards shards, SegmentCleaner cleaner) {
         this.cleaner = cleaner;
         this.context = context;
@@ -76,7 +79,12 @@ public final class Retention {
     public void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
         List<Shard> all = shards.all();
-        if (all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
+        // Also after a write, or the first file after an idle time could end far beyond the reading that a restart
+        // finds.
+        long written = all.stream().mapToLong(shard -> shard.logs().lastStamp()).sum();
+        if (written != writtenBefore
+                || all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
+            writtenBefore = written;
             shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
         }
         ClusterSettings settings = settings();

@@ -77,6 +77,22 @@ class RetentionTest {
         assertThat(replicaSet.retainedChanges()).isZero();
     }
 
+    /** Its file would otherwise end far beyond that reading, and a kill just then would keep it for the idle time too. */
+    @Test
+    void theFirstWriteInALongTimeSavesTheClock() {
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(1);
+        replicaSet.runFor(400);
+        replicaSet.write(1);
+        long written = replicaSet.shard(0).logs().history().clock().millis();
+        replicaSet.runFor(2);
+        assertThat(replicaSet.shard(0).logs().history().hasEndedFiles()).isFalse();
+        restartAll(replicaSet);
+        replicaSet.runFor(1);
+
+        assertThat(replicaSet.shard(0).logs().history().clock().millis()).isGreaterThan(written);
+    }
+
     @Test
     void filesAgeOnNodesThatNeverRunForAWholeRetention() {
         ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);

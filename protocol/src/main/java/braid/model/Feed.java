@@ -3,14 +3,14 @@ package braid.model;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.TreeSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -311,10 +311,12 @@ public record Feed(
     /** Returns a test of whether a feed has a partition from one slot up to another. */
     private static BiPredicate<Long, Long> occupiedSlots(List<Table> tables, List<String> prefixes) {
         if (prefixes.isEmpty()) {
-            return (from, to) -> tables.stream().anyMatch(table -> !table.partitionsIn(from, to).isEmpty());
+            return (from, to) -> tables.stream()
+                    .anyMatch(table -> !table.partitionsIn(from, to).isEmpty());
         }
         TreeSet<Long> slots = new TreeSet<>();
-        prefixes.forEach(prefix -> tables.forEach(table -> slots.add(table.slotOf(table.partitionOf(Bytes.utf8(prefix))))));
+        prefixes.forEach(
+                prefix -> tables.forEach(table -> slots.add(table.slotOf(table.partitionOf(Bytes.utf8(prefix))))));
         return (from, to) -> !slots.subSet(from, to).isEmpty();
     }
 
@@ -326,7 +328,9 @@ public record Feed(
                 candidates.add(shard);
             }
         });
-        return candidates.stream().min(Comparator.comparingInt(shard -> Math.abs(shard - middle))).orElse(middle);
+        return candidates.stream()
+                .min(Comparator.comparingInt(shard -> Math.abs(shard - middle)))
+                .orElse(middle);
     }
 
     /** Takes some slots of one shard. */
