@@ -14,3 +14,7 @@ The library's workers keep their subscriptions, and one's refusal ends them all.
 **Left.** A refusal that takes over 1 s comes only with a later page, if it is quicker then. `KnownIssuesTest` shows it.
 
 **Test.** `WorkersErrorsTest.anotherStreamsChangesDoNotHideAnExpiry`.
+
+**Later (DC42, EA12).** The coordinator then looked for expiries in the background, so pages that were full at once hid one for up to 2 s. Each page now asks its shards how far they have trimmed (`ExpiryWatch.confirm`).
+That costs a round trip for each page, and 130 ms once in an outage. `soHasAPageThatIsFullAtOnce` was expected to fail, and passes.
+A shard that takes longer is still asked only in the background. It cannot be told from one that is down, which must delay no page of other streams. `evenIfThatStreamsShardSeemsToBeDown` is expected to fail.

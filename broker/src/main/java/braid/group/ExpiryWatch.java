@@ -1,5 +1,10 @@
 package braid.group;
 
+import java.util.LinkedHashSet;
+import braid.link.Futures;
+import braid.model.Stamps;
+import java.util.Collection;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -32,22 +37,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Finds the checkpoints of one group that retention has passed, for workers whose pages may never hear from such a stream. It works in
- * the background, and only while they ask for pages.
+ * Finds the checkpoints of one group that retention has passed, for workers whose pages may never hear from such a stream. Each page waits
+ * for the shards that answer promptly. The others are asked in the background, for as long as workers ask for pages.
  *
- * <p>A checkpoint above the stamps to which its shards are trimmed costs no message. The others are sent to each shard in batches, once
+ * <p>A checkpoint above the stamps to which its shards are trimmed costs no further message. The others are sent to each shard in batches, once
  * for each trim.
  */
 final class ExpiryWatch {
     private static final long ROUND_MICROS = 500_000;
+private static final long PATIENCE_MICROS = 1_000_000;
 
     /** A stream's partitions take a range for each table of the feed. */
     private static final int RANGES_A_MESSAGE = 1_024;
 
     private record Refusal(Cursor checkpoint, int recoveries, Failure failure) {}
 
-    /** These checkpoints had not expired in a shard that was trimmed so far. */
-    private record Kept(long trimmedThrough, Set<Cursor> checkpoints) {}
+    private record Check(Cursor checkpoint, CompletableFuture<Void> done) {}
+
+/** The checks in a shard that was trimmed so far. */
+    private record Checks(long trimmedThrough, Map<Integer, Check> byStream) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -55,7 +63,7 @@ final class ExpiryWatch {
     private final ShardTrims trims;
     private final HandOffIndexes handOffs;
     private final Map<Integer, Refusal> refusals = new HashMap<>();
-    private final Map<Integer, Kept> keptByShard = new HashMap<>();
+    private final Map<Integer, Checks> checksByShard = new HashMap<>();
     private final BitSet shardsBeingAsked = new BitSet();
 
     /** By shard, the streams that need it, at their checkpoints or at their ends. */
@@ -81,11 +89,7 @@ final class ExpiryWatch {
                         0, Math.min(group.seats().size(), feed.homes().size()))
                 .mapToObj(group::checkpoint)
                 .toList();
-        Map<Long, BitSet> byLayout = new TreeMap<>();
-        checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet())
-                .set(at.stream()));
-        Map<Integer, BitSet> byShard = new TreeMap<>();
-        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
+        Map<Integer, BitSet> byShard = byShard(checkpoints, feed);
         byShard.forEach((shard, streams) ->
                 checkIn(shard, feed, streams.stream().mapToObj(checkpoints::get).toList()));
 
@@ -98,7 +102,25 @@ final class ExpiryWatch {
         dependents = byShard;
     }
 
-    /** Throws if a checkpoint is known to have expired. */
+    /** Completes once {@link #requireKept} knows of all that prompt shards have trimmed after these checkpoints. */
+CompletableFuture<?> confirm(List<Cursor> checkpoints, Feed feed) {
+Map<Integer, Cursor> byStream = new TreeMap<>();
+checkpoints.stream().filter(at -> at.stream() < feed.homes().size()).forEach(at -> byStream.put(at.stream(), at));
+List<CompletableFuture<Boolean>> checks = new ArrayList<>();
+byShard(byStream.values(), feed).forEach((shard, streams) -> checks.add(trims.trimmedNow(shard).thenCompose(trimmed -> trimmed == Stamps.NONE ? completedFuture(true)
+: Futures.within(loop, PATIENCE_MICROS, checkBelow(trimmed, shard, feed, streams.stream().mapToObj(byStream::get).toList()).thenApply(checked -> true), false))));
+return Futures.all(checks);
+}
+
+private static Map<Integer, BitSet> byShard(Collection<Cursor> checkpoints, Feed feed) {
+Map<Long, BitSet> byLayout = new TreeMap<>();
+checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet()).set(at.stream()));
+Map<Integer, BitSet> byShard = new TreeMap<>();
+byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
+return byShard;
+}
+
+/** Throws if a checkpoint is known to have expired. */
     void requireKept(Cursor checkpoint, Feed feed) {
         if (checkpoint.position().stamp() <= feed.keptLayouts().get(0).since()
                 && feed.isTooLate(checkpoint.stream(), checkpoint.position())) {
@@ -129,21 +151,23 @@ final class ExpiryWatch {
             return;
         }
         shardsBeingAsked.set(shard);
-        CompletableFuture<Void> checked = trims.trimmedThrough(shard).thenCompose(trimmed -> {
-            Kept before = keptByShard.get(shard);
-            List<Cursor> below = checkpoints.stream()
-                    .filter(at -> at.position().completeStamp() < trimmed)
-                    .toList();
-            List<Cursor> unchecked = below.stream()
-                    .filter(at ->
-                            before == null || before.trimmedThrough != trimmed || !before.checkpoints.contains(at))
-                    .toList();
-            return ask(shard, feed, unchecked)
-                    .thenRun(() -> keptByShard.put(shard, new Kept(trimmed, Set.copyOf(below))));
-        });
-        RequestBoundary.run(
-                loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
-    }
+        CompletableFuture<Void> checked = trims.trimmedThrough(shard).thenCompose(trimmed -> checkBelow(trimmed, shard, feed, checkpoints));
+RequestBoundary.run(loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard)); }
+
+private CompletableFuture<Void> checkBelow(long trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
+Map<Integer, Check> checks = checksByShard.compute(shard, (same, before) -> before != null && before.trimmedThrough == trimmed ? before : new Checks(trimmed, new HashMap<>())).byStream;
+Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
+List<Cursor> unchecked = new ArrayList<>();
+for (Cursor at : checkpoints) {
+Check check = checks.get(at.stream());
+if (check != null && check.checkpoint.equals(at) && !check.done.isCompletedExceptionally()) { awaited.add(check.done); }
+else if (at.position().completeStamp() < trimmed) { unchecked.add(at); }
+}
+CompletableFuture<Void> asked = ask(shard, feed, unchecked);
+unchecked.forEach(at -> checks.put(at.stream(), new Check(at, asked)));
+awaited.add(asked);
+return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+}
 
     private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {
         if (checkpoints.isEmpty()) {

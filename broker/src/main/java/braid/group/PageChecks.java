@@ -82,8 +82,9 @@ final class PageChecks {
                 .filter(grant -> !grant.revoked())
                 .map(Grant::start)
                 .toList();
-        expiries.check(group, feed);
-        return coordinator.findings.losses.confirm(checkpoints, feed).thenApply(sound -> {
+        CompletableFuture<?> confirmed = expiries.confirm(checkpoints, feed);
+expiries.check(group, feed); // It shares those questions.
+        return coordinator.findings.losses.confirm(checkpoints, feed).thenCombine(confirmed, (sound, checked) -> {
             checkpoints.forEach(at -> expiries.requireKept(at, feed));
             BitSet silent = expiries.silentStreams();
             return synced.withSilent(

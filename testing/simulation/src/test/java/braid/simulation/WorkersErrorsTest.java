@@ -32,9 +32,12 @@ final class WorkersErrorsTest extends Story {
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
-    @ExpectedToFail
-    void soHasAPageThatIsFullAtOnce() {
-        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 15)))
+    @ParameterizedTest
+@ValueSource(ints = {15, 30})
+void soHasAPageThatIsFullAtOnce(int delayMillis) { assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED); }
+
+@ExpectedToFail
+void evenIfThatStreamsShardSeemsToBeDown() { assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 110)))
                 .as(ExpectedToFail.SYMPTOM)
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
