@@ -99,8 +99,10 @@ final class Fetch {
     private final FetchResponseData reply = new FetchResponseData();
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
-    private boolean held;
+    private boolean hasRecords;
+private boolean held;
     private boolean holdsForEnds;
+private boolean holdsOnlyForSlow;
 
     /** Until this much more has come, another attempt is in vain. */
     private long lackingBytes;
@@ -227,16 +229,17 @@ final class Fetch {
             }
             timer = after(HOLD_FOR_END_MICROS, () -> {
                 holdsForEnds = false;
-                boolean isSlow = items.stream().anyMatch(item -> item.isSlow && item.isOpening());
-                timer = after(isSlow ? HOLD_FOR_SLOW_MICROS : HOLD_FOR_OPENING_MICROS, this::finish);
+                timer = after(HOLD_FOR_OPENING_MICROS, () -> { holdsOnlyForSlow = true; timer = after(HOLD_FOR_SLOW_MICROS - HOLD_FOR_OPENING_MICROS, this::finish); attempt(); });
                 attempt();
             });
         }
-        if (items.stream()
-                .noneMatch(item -> (holdsForEnds && item.awaitsEnd) || item.isOpening() || item.awaitsSlowEnd())) {
-            finish();
-        }
-    }
+        if (items.stream().noneMatch(this::isAwaited)) { finish(); } }
+
+/** A partition that waits for its turn may be waiting for this very answer, which ends the turns of others. */
+private boolean isAwaited(Item item) {
+return holdsOnlyForSlow ? item.isSlow && item.isOpening() && !(hasRecords && item.partition != null && item.partition.waitsForATurn())
+: (holdsForEnds && item.awaitsEnd) || item.isOpening() || item.awaitsSlowEnd();
+}
 
     /** A partition whose shards do not answer holds up no others. */
     private void checkEnd(Item item) {
@@ -303,7 +306,8 @@ final class Fetch {
             leastRoom = Math.min(leastRoom, room - item.chunks.bytesAtHand());
             pressing |= item.refusal != null || item.chunks.isCutShort();
         }
-        int minBytes = Math.max(1, call.request().minBytes());
+        hasRecords = bytes > 0;
+int minBytes = Math.max(1, call.request().minBytes());
         lackingBytes = Math.min(minBytes - bytes, leastRoom);
         return pressing || bytes >= minBytes;
     }

@@ -92,7 +92,9 @@ final class Partition {
         places.put(consumer, place);
     }
 
-    /** Completes when a filler next receives records. */
+    boolean waitsForATurn() { return fillers.stream().anyMatch(cache.readAheads::isWaiting); }
+
+/** Completes when a filler next receives records. */
     CompletableFuture<Void> nextRecords() {
         if (nextRecords == null || nextRecords.isDone()) {
             nextRecords = new CompletableFuture<>();
