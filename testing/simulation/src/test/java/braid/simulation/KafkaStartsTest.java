@@ -324,7 +324,15 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).containsExactly(NO_OFFSET, NO_OFFSET);
     }
 
-    /** The record's last write is the only date that its offsets have. */
+    /** Its requests are those of a group that never commits, and wants only what is new. */
+@ExpectedToFail
+void aGroupAtTheLatestThatRestartsBeforeItsFirstCommitSkipsNothing() {
+start(3, SHARDS, 20, 2); connect(); save(2, this::keyOfStream); pass(5); join(); starts(TOPIC); save(2, this::keyOfStream); replaceTheMember();
+
+assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).doesNotContain(NO_OFFSET);
+}
+
+/** The record's last write is the only date that its offsets have. */
     @Test
     void anOldOffsetThatWasWithinThePartitionWhenItsGroupWasLastStoredStands() {
         start(3, SHARDS, 20, 2);
