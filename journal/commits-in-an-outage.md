@@ -21,4 +21,8 @@ A node keeps about 130 bytes for each client and partition, up to a sixtieth of 
 The other two were guarded kafka-python consumers, which always hung before. They went on once the nodes were back. No program got an error.
 
 An independent test then killed all three replicas and the consumers' nodes. Java's `commitSync` timed out after 60 s in 8 of 8, where 0.6.0 went on slowly. Acknowledging such a commit and keeping the last proven offset would spare that.
-But `committed()` would then go back, and librdkafka, which does not commit an offset twice, would get a false expiry in a partition that stays quiet. So the wait stays, and `KafkaStartsTest.soDoesOneWhoseOwnNodeHasDiedToo` is expected to fail.
+But `committed()` would then go back, and librdkafka, which does not commit an offset twice, would get a false expiry in a partition that stays quiet. So that was not built.
+
+**More witnesses.** Before a node sends records, it now tells three other nodes of their offsets, and waits for the first answer or 100 ms (`Deliveries.tellWitnesses`). One of them outlives it and any two others.
+An offset that no fetch has reached is refused as before. With over three nodes, each fetch with records costs three messages and a round trip, which was not measured. The offsets take up to another sixtieth of the heap.
+`KafkaStartsTest.soDoesOneWhoseOwnNodeHasDiedToo` shows it for Java's client. A guarded member still waits, as it did in 0.6.0: only its unbroken connection shows that it got what it was sent. `evenIfItIsGuarded` is expected to fail.

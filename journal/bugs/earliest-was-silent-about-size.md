@@ -26,3 +26,6 @@ In the case, `tail` told of it 3 times of 3, and was silent in the control.
 **Groups.** At first only the worker or request that made a group was told, since the notice came from its own search for the start. A seek, and all later workers, heard nothing.
 The coordinator now gives it from the group's record, with a seek, a join and each HTTP read, for as long as a stream's checkpoint is still reading from the earliest. Telling for ever would alarm each restart.
 That adds a field to four messages. `UnevenTrimsTest.soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp` fails when `GroupRecord.trimmedBySizeMillis` gives 0.
+
+**Kafka's consumers (open).** A tester (tclients/01) got 20 of 220 records and no error, where all removed ones came before the kept ones. Kafka's protocol can only refuse a start, and has no notice.
+A refusal would last for as long as the limit trims, in every topic, and end the manual's only way to read all that is kept. It was not built. `UnevenTrimsTest.soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes` is expected to fail.

@@ -18,3 +18,7 @@ leaves offsets 0 in topics that were empty, and gets the error once their first 
 
 **Tests.** `ResumingTest`: `groupIsGivenAnOffsetInAnEmptyPartitionAndKeepsIt`, `groupThatHasCommittedIsGivenAnOffsetInEveryQuietPartitionOfAllItsTopics`.
 `ExpiryTest.groupThatWasGivenTheEmptyTopicAndNeverCommittedIsTold`.
+
+**The rest, compared (JN12).** A librdkafka group at `latest` joined a topic with older records and left, and five more came. At its restart it got none, from Braid and from Apache Kafka 4.4, in one run each.
+Storing the end that it is given would cure that, and give [old records](stored-start-counted-as-progress.md) to every group that never commits, in every topic. The two send the same requests.
+`KafkaStartsTest.aGroupAtTheLatestThatRestartsBeforeItsFirstCommitSkipsNothing` is expected to fail.

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
@@ -98,7 +99,11 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     @Tag(873)
     public record ReadDelivered(Deliveries.Recipient recipient) implements Request<Delivered> {}
 
-    @Tag(362)
+    /** Says up to which offsets a Kafka client is about to be sent records. */
+@Tag(843)
+public record WitnessDelivered(List<Deliveries.Reached> offsets) implements Request<Done> {}
+
+@Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}
 
     /** Says that a producer has just got this id. */

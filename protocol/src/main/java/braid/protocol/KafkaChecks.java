@@ -64,10 +64,11 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     @Tag(871)
     public record FindDelivered(int feed, int stream, long client) implements Request<Delivered> {}
 
-    /** The client's fetches have reached one offset, and since the other each has begun where the last ended. */
+    /** The client's fetches have reached one offset, and since the other each has begun where the last ended.
+ * Other nodes have heard of {@code witnessed}, which outlives the node that sent it. */
     @Tag(872)
-    public record Delivered(long from, long to) implements Message {
-        public static final Delivered NONE = new Delivered(0, 0);
+    public record Delivered(long from, long to, long witnessed) implements Message {
+        public static final Delivered NONE = new Delivered(0, 0, 0);
     }
 
     /**

@@ -222,7 +222,7 @@ final class Apis {
     }
 
     private static CompletableFuture<FetchResponseData> fetch(Call<FetchRequestData> call) {
-        return Fetch.start(call).thenApply(reply -> call.connection().claims.onAnswered(call, reply));
+        return Fetch.start(call).thenCompose(reply -> call.connection().claims.onAnswered(call, reply));
     }
 
     private CompletableFuture<ApiVersionsResponseData> greet(Call<ApiVersionsRequestData> call) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
-import braid.protocol.KafkaChecks.Delivered;
+
 import braid.protocol.KafkaChecks.History;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaChecks.StampBarrier;
@@ -34,7 +34,7 @@ final class OutageCommit {
                 .thenCompose(end -> offset <= end ? completedFuture(end) : survivorsEnd(feed, partition))
                 .thenCompose(end -> offset <= end
                         ? completedFuture(end)
-                        : call.delivered(feed, partition).thenApply(Delivered::to))
+                        : call.delivered(feed, partition).thenApply(sent -> Math.max(sent.to(), sent.witnessed())))
                 .thenCompose(end -> offset <= end ? completedFuture(offset) : Outages.refusal());
     }
 

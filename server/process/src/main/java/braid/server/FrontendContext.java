@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.topic.Deliveries.Reached;
+import java.util.List;
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -157,7 +159,15 @@ public final class FrontendContext {
         shared.node.deliveries().add(new Recipient(client, feed.identity(), stream), from, to, isConnected);
     }
 
-    /** See {@link Deliveries#interrupt}. */
+    public record Delivery(Feed feed, int stream, long to) {}
+
+/** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
+public CompletableFuture<Boolean> tellWitnesses(long client, List<Delivery> deliveries) {
+List<Reached> offsets = deliveries.stream().map(each -> new Reached(new Recipient(client, each.feed.identity(), each.stream), each.to)).toList();
+return atNode(() -> shared.node.deliveries().tellWitnesses(client, offsets)).whenCompleteAsync((heard, failure) -> {}, loop);
+}
+
+/** See {@link Deliveries#interrupt}. */
     public void interruptDeliveries(long client, Feed feed, int stream) {
         shared.node.deliveries().interrupt(new Recipient(client, feed.identity(), stream));
     }

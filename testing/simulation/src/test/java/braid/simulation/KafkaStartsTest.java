@@ -220,16 +220,19 @@ final class KafkaStartsTest extends Story {
         resume();
     }
 
-    @ExpectedToFail
-    void soDoesOneWhoseOwnNodeHasDiedToo() {
-        fetchFiveAndLoseAllReplicas(() -> cluster.nodes.stream()
-                .filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour()))
-                .toList()
-                .forEach(node -> {
-                    node.host.kill();
-                    node.restart();
-                    awaitHealth();
-                }));
+    @Test
+void soDoesOneWhoseOwnNodeHasDiedToo() {
+fetchFiveAndLoseAllReplicas("apache-kafka-java", this::restartNeighbour);
+
+assertThat(tryCommit(TOPIC, "", 0, 6)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+commit(TOPIC, "", 0, 5);
+assertThat(starts(TOPIC)).containsExactly(0L, 5L);
+resume();
+}
+
+@ExpectedToFail
+void evenIfItIsGuarded() {
+fetchFiveAndLoseAllReplicas(this::restartNeighbour);
 
         List<Errors> answers = tryCommit(TOPIC, "", 0, 5);
         resume();
@@ -686,9 +689,13 @@ assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).doesNotContain(NO_OFFSET);
                         .nodeId());
     }
 
-    private void fetchFiveAndLoseAllReplicas(Runnable meanwhile) {
-        start(6, SHARDS, 20, 2);
-        connect();
+    private void restartNeighbour() {
+cluster.nodes.stream().filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour())).toList().forEach(node -> { node.host.kill(); node.restart(); awaitHealth(); });
+}
+
+private void fetchFiveAndLoseAllReplicas(Runnable meanwhile) { fetchFiveAndLoseAllReplicas("", meanwhile); }
+
+private void fetchFiveAndLoseAllReplicas(String software, Runnable meanwhile) { start(6, SHARDS, 20, 2); connect(); kafka.introduceAs(software); kafka.close();
         kafka.patiently();
         join();
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);
