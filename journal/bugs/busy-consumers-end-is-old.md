@@ -23,4 +23,5 @@ Larger clusters were not measured.
 
 **Tests.** `KafkaWatermarksTest`: `busyConsumersEndCoversAllThatWasAcknowledgedBeforeItsFetch`, which was expected to fail, and the two after it.
 
-**Left.** Only the first question after a rest makes a leader prove that it leads, since an idle consumer must cost no log entries. By the code, a deposed leader that has not noticed yet can still confirm an old end. No run has shown that.
+**A second wrong step.** Only the first question after a rest made a leader prove that it leads. One of 150 later runs (seed 63) had an old end 0.7 s after a node was cut off, which fits a deposed leader.
+Every question now confirms the leadership with a round of messages. That came after the figures above, and its cost was not measured.

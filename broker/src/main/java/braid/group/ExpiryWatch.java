@@ -1,10 +1,5 @@
 package braid.group;
 
-import java.util.LinkedHashSet;
-import braid.link.Futures;
-import braid.model.Stamps;
-import java.util.Collection;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -13,6 +8,7 @@ import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
 import braid.group.CoordinatorProtocol.Unread;
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.link.RequestBoundary;
 import braid.model.BraidException;
@@ -22,12 +18,16 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Layout;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.StreamShares;
 import braid.model.View;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.Stretch;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,7 @@ import java.util.stream.IntStream;
  */
 final class ExpiryWatch {
     private static final long ROUND_MICROS = 500_000;
-private static final long PATIENCE_MICROS = 1_000_000;
+    private static final long PATIENCE_MICROS = 1_000_000;
 
     /** A stream's partitions take a range for each table of the feed. */
     private static final int RANGES_A_MESSAGE = 1_024;
@@ -54,7 +54,7 @@ private static final long PATIENCE_MICROS = 1_000_000;
 
     private record Check(Cursor checkpoint, CompletableFuture<Void> done) {}
 
-/** The checks in a shard that was trimmed so far. */
+    /** The checks in a shard that was trimmed so far. */
     private record Checks(long trimmedThrough, Map<Integer, Check> byStream) {}
 
     private final Loop loop;
@@ -103,24 +103,41 @@ private static final long PATIENCE_MICROS = 1_000_000;
     }
 
     /** Completes once {@link #requireKept} knows of all that prompt shards have trimmed after these checkpoints. */
-CompletableFuture<?> confirm(List<Cursor> checkpoints, Feed feed) {
-Map<Integer, Cursor> byStream = new TreeMap<>();
-checkpoints.stream().filter(at -> at.stream() < feed.homes().size()).forEach(at -> byStream.put(at.stream(), at));
-List<CompletableFuture<Boolean>> checks = new ArrayList<>();
-byShard(byStream.values(), feed).forEach((shard, streams) -> checks.add(trims.trimmedNow(shard).thenCompose(trimmed -> trimmed == Stamps.NONE ? completedFuture(true)
-: Futures.within(loop, PATIENCE_MICROS, checkBelow(trimmed, shard, feed, streams.stream().mapToObj(byStream::get).toList()).thenApply(checked -> true), false))));
-return Futures.all(checks);
-}
+    CompletableFuture<?> confirm(List<Cursor> checkpoints, Feed feed) {
+        Map<Integer, Cursor> byStream = new TreeMap<>();
+        checkpoints.stream()
+                .filter(at -> at.stream() < feed.homes().size())
+                .forEach(at -> byStream.put(at.stream(), at));
+        List<CompletableFuture<Boolean>> checks = new ArrayList<>();
+        byShard(byStream.values(), feed)
+                .forEach((shard, streams) -> checks.add(trims.trimmedNow(shard)
+                        .thenCompose(trimmed -> trimmed == Stamps.NONE
+                                ? completedFuture(true)
+                                : Futures.within(
+                                        loop,
+                                        PATIENCE_MICROS,
+                                        checkBelow(
+                                                        trimmed,
+                                                        shard,
+                                                        feed,
+                                                        streams.stream()
+                                                                .mapToObj(byStream::get)
+                                                                .toList())
+                                                .thenApply(checked -> true),
+                                        false))));
+        return Futures.all(checks);
+    }
 
-private static Map<Integer, BitSet> byShard(Collection<Cursor> checkpoints, Feed feed) {
-Map<Long, BitSet> byLayout = new TreeMap<>();
-checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet()).set(at.stream()));
-Map<Integer, BitSet> byShard = new TreeMap<>();
-byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
-return byShard;
-}
+    private static Map<Integer, BitSet> byShard(Collection<Cursor> checkpoints, Feed feed) {
+        Map<Long, BitSet> byLayout = new TreeMap<>();
+        checkpoints.forEach(at -> byLayout.computeIfAbsent(layoutAfter(at, feed).since(), since -> new BitSet())
+                .set(at.stream()));
+        Map<Integer, BitSet> byShard = new TreeMap<>();
+        byLayout.forEach((since, streams) -> addByShard(feed, feed.layoutAt(since + 1), streams, byShard));
+        return byShard;
+    }
 
-/** Throws if a checkpoint is known to have expired. */
+    /** Throws if a checkpoint is known to have expired. */
     void requireKept(Cursor checkpoint, Feed feed) {
         if (checkpoint.position().stamp() <= feed.keptLayouts().get(0).since()
                 && feed.isTooLate(checkpoint.stream(), checkpoint.position())) {
@@ -151,23 +168,34 @@ return byShard;
             return;
         }
         shardsBeingAsked.set(shard);
-        CompletableFuture<Void> checked = trims.trimmedThrough(shard).thenCompose(trimmed -> checkBelow(trimmed, shard, feed, checkpoints));
-RequestBoundary.run(loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard)); }
+        CompletableFuture<Void> checked =
+                trims.trimmedThrough(shard).thenCompose(trimmed -> checkBelow(trimmed, shard, feed, checkpoints));
+        RequestBoundary.run(
+                loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
+    }
 
-private CompletableFuture<Void> checkBelow(long trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
-Map<Integer, Check> checks = checksByShard.compute(shard, (same, before) -> before != null && before.trimmedThrough == trimmed ? before : new Checks(trimmed, new HashMap<>())).byStream;
-Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
-List<Cursor> unchecked = new ArrayList<>();
-for (Cursor at : checkpoints) {
-Check check = checks.get(at.stream());
-if (check != null && check.checkpoint.equals(at) && !check.done.isCompletedExceptionally()) { awaited.add(check.done); }
-else if (at.position().completeStamp() < trimmed) { unchecked.add(at); }
-}
-CompletableFuture<Void> asked = ask(shard, feed, unchecked);
-unchecked.forEach(at -> checks.put(at.stream(), new Check(at, asked)));
-awaited.add(asked);
-return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
-}
+    private CompletableFuture<Void> checkBelow(long trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
+        Map<Integer, Check> checks = checksByShard.compute(
+                        shard,
+                        (same, before) -> before != null && before.trimmedThrough == trimmed
+                                ? before
+                                : new Checks(trimmed, new HashMap<>()))
+                .byStream;
+        Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
+        List<Cursor> unchecked = new ArrayList<>();
+        for (Cursor at : checkpoints) {
+            Check check = checks.get(at.stream());
+            if (check != null && check.checkpoint.equals(at) && !check.done.isCompletedExceptionally()) {
+                awaited.add(check.done);
+            } else if (at.position().completeStamp() < trimmed) {
+                unchecked.add(at);
+            }
+        }
+        CompletableFuture<Void> asked = ask(shard, feed, unchecked);
+        unchecked.forEach(at -> checks.put(at.stream(), new Check(at, asked)));
+        awaited.add(asked);
+        return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+    }
 
     private CompletableFuture<Void> ask(int shard, Feed feed, List<Cursor> checkpoints) {
         if (checkpoints.isEmpty()) {

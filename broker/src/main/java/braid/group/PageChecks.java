@@ -83,7 +83,7 @@ final class PageChecks {
                 .map(Grant::start)
                 .toList();
         CompletableFuture<?> confirmed = expiries.confirm(checkpoints, feed);
-expiries.check(group, feed); // It shares those questions.
+        expiries.check(group, feed); // It shares those questions.
         return coordinator.findings.losses.confirm(checkpoints, feed).thenCombine(confirmed, (sound, checked) -> {
             checkpoints.forEach(at -> expiries.requireKept(at, feed));
             BitSet silent = expiries.silentStreams();

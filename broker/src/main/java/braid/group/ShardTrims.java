@@ -1,12 +1,11 @@
 package braid.group;
 
-import braid.link.Futures;
-import braid.model.Stamps;
-import java.util.BitSet;
 import braid.group.CoordinatorProtocol.ReadTrimmed;
 import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.Stamps;
 import braid.peer.Leaders;
-import braid.shard.ShardProtocol.Stamped;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +19,9 @@ final class ShardTrims {
     private static final long SILENT_AFTER_MICROS = 500_000;
 
     /** An outage must not delay the pages of other streams by much. */
-private static final long PROMPT_MICROS = 130_000;
+    private static final long PROMPT_MICROS = 130_000;
 
-private record Question(long askedAt, CompletableFuture<Long> answer, boolean followsAFailure) {}
+    private record Question(long askedAt, CompletableFuture<Long> answer, boolean followsAFailure) {}
 
     private final Loop loop;
     private final Leaders leaders;
@@ -30,7 +29,7 @@ private record Question(long askedAt, CompletableFuture<Long> answer, boolean fo
 
     private final BitSet slow = new BitSet();
 
-ShardTrims(Loop loop, Leaders leaders) {
+    ShardTrims(Loop loop, Leaders leaders) {
         this.loop = loop;
         this.leaders = leaders;
     }
@@ -38,24 +37,36 @@ ShardTrims(Loop loop, Leaders leaders) {
     /** Returns a recent stamp above which the shard had kept every change. */
     CompletableFuture<Long> trimmedThrough(int shard) {
         Question last = byShard.get(shard);
-        if (last == null || (last.answer.isDone() && loop.nowMicros() - last.askedAt >= REUSE_MICROS)) { return ask(shard); } return last.answer; }
+        if (last == null || (last.answer.isDone() && loop.nowMicros() - last.askedAt >= REUSE_MICROS)) {
+            return ask(shard);
+        }
+        return last.answer;
+    }
 
     /** Returns the stamp as of now, or none from a shard that is slow to answer. Such a one is not waited for again until it has been prompt. */
-CompletableFuture<Long> trimmedNow(int shard) {
-if (slow.get(shard) || isSilent(shard)) { return CompletableFuture.completedFuture(Stamps.NONE); }
-CompletableFuture<Long> answer = ask(shard);
-return Futures.within(loop, PROMPT_MICROS, answer, Stamps.NONE).whenComplete((stamp, failure) -> slow.set(shard, !answer.isDone()));
-}
+    CompletableFuture<Long> trimmedNow(int shard) {
+        if (slow.get(shard) || isSilent(shard)) {
+            return CompletableFuture.completedFuture(Stamps.NONE);
+        }
+        CompletableFuture<Long> answer = ask(shard);
+        return Futures.within(loop, PROMPT_MICROS, answer, Stamps.NONE)
+                .whenComplete((stamp, failure) -> slow.set(shard, !answer.isDone()));
+    }
 
-private CompletableFuture<Long> ask(int shard) {
-long askedAt = loop.nowMicros();
-CompletableFuture<Long> answer = leaders.call(new ReadTrimmed(shard)).thenApply(trimmed -> { slow.set(shard, loop.nowMicros() - askedAt >= PROMPT_MICROS); return trimmed.stamp(); });
-Question last = byShard.get(shard);
-if (last == null || last.answer.isDone()) { byShard.put(shard, new Question(askedAt, answer, last != null && last.answer.isCompletedExceptionally())); }
-return answer;
-}
+    private CompletableFuture<Long> ask(int shard) {
+        long askedAt = loop.nowMicros();
+        CompletableFuture<Long> answer = leaders.call(new ReadTrimmed(shard)).thenApply(trimmed -> {
+            slow.set(shard, loop.nowMicros() - askedAt >= PROMPT_MICROS);
+            return trimmed.stamp();
+        });
+        Question last = byShard.get(shard);
+        if (last == null || last.answer.isDone()) {
+            byShard.put(shard, new Question(askedAt, answer, last != null && last.answer.isCompletedExceptionally()));
+        }
+        return answer;
+    }
 
-/** Returns whether a request to the shard would most likely have to wait. It is only a hint. */
+    /** Returns whether a request to the shard would most likely have to wait. It is only a hint. */
     boolean isSilent(int shard) {
         Question last = byShard.get(shard);
         if (last == null || last.answer.isDone()) {

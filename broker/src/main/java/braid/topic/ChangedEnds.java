@@ -53,10 +53,19 @@ final class ChangedEnds {
         context.dispatcher().serve(FindEnds.class, (link, find) -> find(context, find, highestGiven));
         SearchPacer steps = new SearchPacer(context.loop(), context.catalog());
         shards.serve(ReadEnds.class, (shard, read) -> {
-            CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : completedFuture(null);
+            CompletableFuture<?> confirmed = read.exact() ? shard.close(Stamps.NONE) : requireLeadership(shard);
             return confirmed
                     .thenCompose(leading -> context.catalog().requireFeed(read.feed()))
                     .thenComposeAsync(feed -> new ChangedEnds(shards, steps, feed, read).count(), context.loop());
+        });
+    }
+
+    /** A leader that is deposed unawares would give an old end. This costs no log entry. */
+    private static CompletableFuture<Void> requireLeadership(Shard shard) {
+        return shard.replica().confirmLeadership().thenAccept(leads -> {
+            if (!leads) {
+                throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has another leader.");
+            }
         });
     }
 

@@ -100,10 +100,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     public record ReadDelivered(Deliveries.Recipient recipient) implements Request<Delivered> {}
 
     /** Says up to which offsets a Kafka client is about to be sent records. */
-@Tag(843)
-public record WitnessDelivered(List<Deliveries.Reached> offsets) implements Request<Done> {}
+    @Tag(843)
+    public record WitnessDelivered(List<Deliveries.Reached> offsets) implements Request<Done> {}
 
-@Tag(362)
+    @Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}
 
     /** Says that a producer has just got this id. */

@@ -65,7 +65,7 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     public record FindDelivered(int feed, int stream, long client) implements Request<Delivered> {}
 
     /** The client's fetches have reached one offset, and since the other each has begun where the last ended.
- * Other nodes have heard of {@code witnessed}, which outlives the node that sent it. */
+     * Other nodes have heard of {@code witnessed}, which outlives the node that sent it. */
     @Tag(872)
     public record Delivered(long from, long to, long witnessed) implements Message {
         public static final Delivered NONE = new Delivered(0, 0, 0);
@@ -74,7 +74,7 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     /**
      * Asks one shard for the streams of a feed's first layout that have changed there after a stamp.
      *
-     * @param exact whether the leader must first prove that it leads, which costs a log entry
+     * @param exact whether the leader must first commit a log entry
      * @param through a stamp that it must have closed. It counts only as far as one that the same node has given in an answer.
      */
     @Tag(840)

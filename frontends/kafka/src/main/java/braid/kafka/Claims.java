@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import braid.server.FrontendContext.Delivery;
-
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -15,6 +12,8 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.server.FrontendContext.Delivery;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,31 +97,36 @@ final class Claims {
     }
 
     /** Notes the offsets that a fetch carries, which vouch for the client's commits in an outage. Completes when it may be sent. */
-CompletableFuture<FetchResponseData> onAnswered(Call<?> call, FetchResponseData reply) {
-List<Delivery> reached = new ArrayList<>();
-List<Chunk> borrowed = new ArrayList<>();
-for (var topic : reply.responses()) {
-for (var answer : topic.partitions()) {
-if (answer.records() instanceof Chunks chunks && chunks.sizeInBytes() > 0) {
-borrowed.addAll(chunks.all);
-Asked asked = fetched.get(new TopicPartition(topic.topic(), answer.partitionIndex()));
-if (asked != null) {
-var unused = asked.claim.thenAccept(claim -> {
-long to = claim.numbering.offsetAt(chunks.endOr(0));
-addDelivery(call, claim, asked.offset, to);
-reached.add(new Delivery(claim.feed, claim.stream, to));
-});
-}}}}
-if (reached.isEmpty()) { return completedFuture(reply); }
-// The cache may drop the batches meanwhile. The reply is written as it completes.
-borrowed.forEach(chunk -> chunk.bytes().retain());
-CompletableFuture<FetchResponseData> witnessed = new CompletableFuture<>();
-var unused = call.broker().context.tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
-witnessed.complete(reply);
-borrowed.forEach(chunk -> chunk.bytes().release());
-});
-return witnessed;
-}
+    CompletableFuture<FetchResponseData> onAnswered(Call<?> call, FetchResponseData reply) {
+        List<Delivery> reached = new ArrayList<>();
+        List<Chunk> borrowed = new ArrayList<>();
+        for (var topic : reply.responses()) {
+            for (var answer : topic.partitions()) {
+                if (answer.records() instanceof Chunks chunks && chunks.sizeInBytes() > 0) {
+                    borrowed.addAll(chunks.all);
+                    Asked asked = fetched.get(new TopicPartition(topic.topic(), answer.partitionIndex()));
+                    if (asked != null) {
+                        var unused = asked.claim.thenAccept(claim -> {
+                            long to = claim.numbering.offsetAt(chunks.endOr(0));
+                            addDelivery(call, claim, asked.offset, to);
+                            reached.add(new Delivery(claim.feed, claim.stream, to));
+                        });
+                    }
+                }
+            }
+        }
+        if (reached.isEmpty()) {
+            return completedFuture(reply);
+        }
+        // The cache may drop the batches meanwhile. The reply is written as it completes.
+        borrowed.forEach(chunk -> chunk.bytes().retain());
+        CompletableFuture<FetchResponseData> witnessed = new CompletableFuture<>();
+        var unused = call.broker().context.tellWitnesses(call.client(), reached).whenComplete((heard, failure) -> {
+            witnessed.complete(reply);
+            borrowed.forEach(chunk -> chunk.bytes().release());
+        });
+        return witnessed;
+    }
 
     void forget(TopicPartition name) {
         Asked last = fetched.remove(name);

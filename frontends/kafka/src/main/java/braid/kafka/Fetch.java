@@ -100,9 +100,9 @@ final class Fetch {
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
     private boolean hasRecords;
-private boolean held;
+    private boolean held;
     private boolean holdsForEnds;
-private boolean holdsOnlyForSlow;
+    private boolean holdsOnlyForSlow;
 
     /** Until this much more has come, another attempt is in vain. */
     private long lackingBytes;
@@ -229,17 +229,27 @@ private boolean holdsOnlyForSlow;
             }
             timer = after(HOLD_FOR_END_MICROS, () -> {
                 holdsForEnds = false;
-                timer = after(HOLD_FOR_OPENING_MICROS, () -> { holdsOnlyForSlow = true; timer = after(HOLD_FOR_SLOW_MICROS - HOLD_FOR_OPENING_MICROS, this::finish); attempt(); });
+                timer = after(HOLD_FOR_OPENING_MICROS, () -> {
+                    holdsOnlyForSlow = true;
+                    timer = after(HOLD_FOR_SLOW_MICROS - HOLD_FOR_OPENING_MICROS, this::finish);
+                    attempt();
+                });
                 attempt();
             });
         }
-        if (items.stream().noneMatch(this::isAwaited)) { finish(); } }
+        if (items.stream().noneMatch(this::isAwaited)) {
+            finish();
+        }
+    }
 
-/** A partition that waits for its turn may be waiting for this very answer, which ends the turns of others. */
-private boolean isAwaited(Item item) {
-return holdsOnlyForSlow ? item.isSlow && item.isOpening() && !(hasRecords && item.partition != null && item.partition.waitsForATurn())
-: (holdsForEnds && item.awaitsEnd) || item.isOpening() || item.awaitsSlowEnd();
-}
+    /** A partition that waits for its turn may be waiting for this very answer, which ends the turns of others. */
+    private boolean isAwaited(Item item) {
+        return holdsOnlyForSlow
+                ? item.isSlow
+                        && item.isOpening()
+                        && !(hasRecords && item.partition != null && item.partition.waitsForATurn())
+                : (holdsForEnds && item.awaitsEnd) || item.isOpening() || item.awaitsSlowEnd();
+    }
 
     /** A partition whose shards do not answer holds up no others. */
     private void checkEnd(Item item) {
@@ -307,7 +317,7 @@ return holdsOnlyForSlow ? item.isSlow && item.isOpening() && !(hasRecords && ite
             pressing |= item.refusal != null || item.chunks.isCutShort();
         }
         hasRecords = bytes > 0;
-int minBytes = Math.max(1, call.request().minBytes());
+        int minBytes = Math.max(1, call.request().minBytes());
         lackingBytes = Math.min(minBytes - bytes, leastRoom);
         return pressing || bytes >= minBytes;
     }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
-
 import braid.protocol.KafkaChecks.History;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaChecks.StampBarrier;

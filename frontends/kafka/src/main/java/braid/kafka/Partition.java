@@ -92,9 +92,11 @@ final class Partition {
         places.put(consumer, place);
     }
 
-    boolean waitsForATurn() { return fillers.stream().anyMatch(cache.readAheads::isWaiting); }
+    boolean waitsForATurn() {
+        return fillers.stream().anyMatch(cache.readAheads::isWaiting);
+    }
 
-/** Completes when a filler next receives records. */
+    /** Completes when a filler next receives records. */
     CompletableFuture<Void> nextRecords() {
         if (nextRecords == null || nextRecords.isDone()) {
             nextRecords = new CompletableFuture<>();

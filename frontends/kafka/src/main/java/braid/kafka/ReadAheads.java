@@ -45,9 +45,12 @@ final class ReadAheads {
         settleSoon();
     }
 
-    boolean isWaiting(CacheFiller filler) { return waitingBriefly.contains(filler) || waiting.getOrDefault(filler.partition.feed.id(), Set.of()).contains(filler); }
+    boolean isWaiting(CacheFiller filler) {
+        return waitingBriefly.contains(filler)
+                || waiting.getOrDefault(filler.partition.feed.id(), Set.of()).contains(filler);
+    }
 
-/** Hears of a filler's queue. One that has read all that is known to exist, and holds little of it, needs its place no more. */
+    /** Hears of a filler's queue. One that has read all that is known to exist, and holds little of it, needs its place no more. */
     void onQueue(CacheFiller filler, long bytes, boolean caughtUp) {
         if (placed.contains(filler)) {
             if (!caughtUp) {

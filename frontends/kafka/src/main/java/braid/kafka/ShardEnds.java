@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Asks one shard how many changes it has of each partition of a topic, one question at a time for all of their consumers. An
  * answer names only the partitions that have changed, and covers every record that was acknowledged before its question was sent.
  *
- * <p>An <em>exact</em> question also rules out a leader that does not
- * know that it is deposed, which costs a log entry.
+ * <p>An <em>exact</em> question also commits a log entry, and so waits until a restarted shard is whole.
  */
 final class ShardEnds {
     private static final long NEVER = Long.MIN_VALUE;

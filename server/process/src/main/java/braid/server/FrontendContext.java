@@ -1,7 +1,5 @@
 package braid.server;
 
-import braid.topic.Deliveries.Reached;
-import java.util.List;
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -17,9 +15,11 @@ import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.shard.Confirmations;
 import braid.topic.Deliveries;
+import braid.topic.Deliveries.Reached;
 import braid.topic.Deliveries.Recipient;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -161,13 +161,16 @@ public final class FrontendContext {
 
     public record Delivery(Feed feed, int stream, long to) {}
 
-/** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
-public CompletableFuture<Boolean> tellWitnesses(long client, List<Delivery> deliveries) {
-List<Reached> offsets = deliveries.stream().map(each -> new Reached(new Recipient(client, each.feed.identity(), each.stream), each.to)).toList();
-return atNode(() -> shared.node.deliveries().tellWitnesses(client, offsets)).whenCompleteAsync((heard, failure) -> {}, loop);
-}
+    /** See {@link Deliveries#tellWitnesses}. The answer comes on the loop. */
+    public CompletableFuture<Boolean> tellWitnesses(long client, List<Delivery> deliveries) {
+        List<Reached> offsets = deliveries.stream()
+                .map(each -> new Reached(new Recipient(client, each.feed.identity(), each.stream), each.to))
+                .toList();
+        return atNode(() -> shared.node.deliveries().tellWitnesses(client, offsets))
+                .whenCompleteAsync((heard, failure) -> {}, loop);
+    }
 
-/** See {@link Deliveries#interrupt}. */
+    /** See {@link Deliveries#interrupt}. */
     public void interruptDeliveries(long client, Feed feed, int stream) {
         shared.node.deliveries().interrupt(new Recipient(client, feed.identity(), stream));
     }

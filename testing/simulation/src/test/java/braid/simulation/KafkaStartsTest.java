@@ -221,18 +221,18 @@ final class KafkaStartsTest extends Story {
     }
 
     @Test
-void soDoesOneWhoseOwnNodeHasDiedToo() {
-fetchFiveAndLoseAllReplicas("apache-kafka-java", this::restartNeighbour);
+    void soDoesOneWhoseOwnNodeHasDiedToo() {
+        fetchFiveAndLoseAllReplicas("apache-kafka-java", this::restartNeighbour);
 
-assertThat(tryCommit(TOPIC, "", 0, 6)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-commit(TOPIC, "", 0, 5);
-assertThat(starts(TOPIC)).containsExactly(0L, 5L);
-resume();
-}
+        assertThat(tryCommit(TOPIC, "", 0, 6)).containsExactly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        commit(TOPIC, "", 0, 5);
+        assertThat(starts(TOPIC)).containsExactly(0L, 5L);
+        resume();
+    }
 
-@ExpectedToFail
-void evenIfItIsGuarded() {
-fetchFiveAndLoseAllReplicas(this::restartNeighbour);
+    @ExpectedToFail
+    void evenIfItIsGuarded() {
+        fetchFiveAndLoseAllReplicas(this::restartNeighbour);
 
         List<Errors> answers = tryCommit(TOPIC, "", 0, 5);
         resume();
@@ -328,14 +328,21 @@ fetchFiveAndLoseAllReplicas(this::restartNeighbour);
     }
 
     /** Its requests are those of a group that never commits, and wants only what is new. */
-@ExpectedToFail
-void aGroupAtTheLatestThatRestartsBeforeItsFirstCommitSkipsNothing() {
-start(3, SHARDS, 20, 2); connect(); save(2, this::keyOfStream); pass(5); join(); starts(TOPIC); save(2, this::keyOfStream); replaceTheMember();
+    @ExpectedToFail
+    void aGroupAtTheLatestThatRestartsBeforeItsFirstCommitSkipsNothing() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        pass(5);
+        join();
+        starts(TOPIC);
+        save(2, this::keyOfStream);
+        replaceTheMember();
 
-assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).doesNotContain(NO_OFFSET);
-}
+        assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).doesNotContain(NO_OFFSET);
+    }
 
-/** The record's last write is the only date that its offsets have. */
+    /** The record's last write is the only date that its offsets have. */
     @Test
     void anOldOffsetThatWasWithinThePartitionWhenItsGroupWasLastStoredStands() {
         start(3, SHARDS, 20, 2);
@@ -690,12 +697,25 @@ assertThat(starts(TOPIC)).as(ExpectedToFail.SYMPTOM).doesNotContain(NO_OFFSET);
     }
 
     private void restartNeighbour() {
-cluster.nodes.stream().filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour())).toList().forEach(node -> { node.host.kill(); node.restart(); awaitHealth(); });
-}
+        cluster.nodes.stream()
+                .filter(node -> SimNode.kafkaAddressOf(node.id()).equals(neighbour()))
+                .toList()
+                .forEach(node -> {
+                    node.host.kill();
+                    node.restart();
+                    awaitHealth();
+                });
+    }
 
-private void fetchFiveAndLoseAllReplicas(Runnable meanwhile) { fetchFiveAndLoseAllReplicas("", meanwhile); }
+    private void fetchFiveAndLoseAllReplicas(Runnable meanwhile) {
+        fetchFiveAndLoseAllReplicas("", meanwhile);
+    }
 
-private void fetchFiveAndLoseAllReplicas(String software, Runnable meanwhile) { start(6, SHARDS, 20, 2); connect(); kafka.introduceAs(software); kafka.close();
+    private void fetchFiveAndLoseAllReplicas(String software, Runnable meanwhile) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        kafka.introduceAs(software);
+        kafka.close();
         kafka.patiently();
         join();
         assertThat(starts(TOPIC)).containsExactly(0L, 0L);

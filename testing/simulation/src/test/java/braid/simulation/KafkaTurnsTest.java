@@ -20,21 +20,22 @@ final class KafkaTurnsTest extends Story {
     private static final int RECORDS = 300;
 
     /** Those that have no place open only once the fetch is answered. */
-@Test
-void aFetchAfterARestIsNotHeldForPartitionsThatWaitForTheirTurn() {
-fillArchive();
-SimKafkaClient consumer = client("resting").patiently();
-long[] offsets = new long[PARTITIONS];
-for (int round = 0; round < 4; round++) {
-CompletableFuture<?> answer = fetch(consumer, "archive", offsets, 1 << 20);
-assertThat(await(answer::isDone)).isLessThan(Duration.ofSeconds(2));
-assertThat(answer).isCompleted();
-pass(8);
-}
-}
+    @Test
+    void aFetchAfterARestIsNotHeldForPartitionsThatWaitForTheirTurn() {
+        fillArchive();
+        SimKafkaClient consumer = client("resting").patiently();
+        long[] offsets = new long[PARTITIONS];
+        for (int round = 0; round < 4; round++) {
+            CompletableFuture<?> answer = fetch(consumer, "archive", offsets, 1 << 20);
+            assertThat(await(answer::isDone)).isLessThan(Duration.ofSeconds(2));
+            assertThat(answer).isCompleted();
+            pass(8);
+        }
+    }
 
-@Test
-void aConsumerThatStartsMomentsBehindWaitsForNoTurnOfABackfill() { fillArchive(); 
+    @Test
+    void aConsumerThatStartsMomentsBehindWaitsForNoTurnOfABackfill() {
+        fillArchive();
         keepFetching(client("backfill"), "archive", new long[PARTITIONS], 1, 500_000);
         pass(3);
 
@@ -56,16 +57,20 @@ void aConsumerThatStartsMomentsBehindWaitsForNoTurnOfABackfill() { fillArchive()
         for (int i = 0; i < RECORDS; i++) {
             world.await(cluster.operator.writer().put("archive", "key" + i, "x".repeat(100_000)));
         }
-        pass(10);}
+        pass(10);
+    }
 
-private SimKafkaClient client(String name) {
+    private SimKafkaClient client(String name) {
         return new SimKafkaClient(cluster, cluster.newHost(name));
     }
 
     private void keepFetching(SimKafkaClient consumer, String topic, long[] offsets, int bytes, long restMicros) {
-var unused = fetch(consumer, topic, offsets, bytes).thenRun(() -> world.schedule(restMicros, () -> keepFetching(consumer, topic, offsets, bytes, restMicros))); }
+        var unused = fetch(consumer, topic, offsets, bytes)
+                .thenRun(() ->
+                        world.schedule(restMicros, () -> keepFetching(consumer, topic, offsets, bytes, restMicros)));
+    }
 
-private CompletableFuture<?> fetch(SimKafkaClient consumer, String topic, long[] offsets, int bytes) {
+    private CompletableFuture<?> fetch(SimKafkaClient consumer, String topic, long[] offsets, int bytes) {
         List<FetchPartition> asked = IntStream.range(0, PARTITIONS)
                 .mapToObj(partition -> new FetchPartition()
                         .setPartition(partition)

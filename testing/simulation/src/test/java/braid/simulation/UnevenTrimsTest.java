@@ -203,18 +203,18 @@ class UnevenTrimsTest extends Story {
     }
 
     @ExpectedToFail
-void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes() {
-floodOneShard();
-Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+    void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes() {
+        floodOneShard();
+        Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
 
-Offset first = world.await(cluster.operator.call(new FindOffset(byShard.id(), 1, Goal.EARLIEST, 0)));
+        Offset first = world.await(cluster.operator.call(new FindOffset(byShard.id(), 1, Goal.EARLIEST, 0)));
 
-assertThat(first.changes()).isPositive();
-assertThat(first.beginning()).as(ExpectedToFail.SYMPTOM).isZero();
-}
+        assertThat(first.changes()).isPositive();
+        assertThat(first.beginning()).as(ExpectedToFail.SYMPTOM).isZero();
+    }
 
-@Test
-void alsoOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
+    @Test
+    void alsoOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
         floodOneShard();
         keep(Policy.DEFAULT.retention(), 0);
         cluster.nodes.forEach(node -> node.host.kill());

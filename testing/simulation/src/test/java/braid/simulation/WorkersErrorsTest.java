@@ -33,11 +33,14 @@ final class WorkersErrorsTest extends Story {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {15, 30})
-void soHasAPageThatIsFullAtOnce(int delayMillis) { assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED); }
+    @ValueSource(ints = {15, 30})
+    void soHasAPageThatIsFullAtOnce(int delayMillis) {
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, delayMillis))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
 
-@ExpectedToFail
-void evenIfThatStreamsShardSeemsToBeDown() { assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 110)))
+    @ExpectedToFail
+    void evenIfThatStreamsShardSeemsToBeDown() {
+        assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 110)))
                 .as(ExpectedToFail.SYMPTOM)
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
