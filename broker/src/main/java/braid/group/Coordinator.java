@@ -360,6 +360,7 @@ final class Coordinator {
                 committed,
                 Losses.logEndOf(shard),
                 recoveries(),
+                stops.wentBackTo(group),
                 context.catalog().dates());
     }
 

@@ -4,9 +4,11 @@ import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.LogPoint;
 import braid.model.Stamps;
@@ -17,11 +19,15 @@ import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.ReadProtocol.Located;
 import braid.shard.LossJudge;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.ClosePast;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the workers that may have processed changes which a restore or a forced recovery gave up. Their group's
@@ -30,8 +36,10 @@ import java.util.concurrent.CompletableFuture;
 final class Losses {
     private final Catalog catalog;
     private final LossJudge judge;
+    private final NodeContext context;
 
     Losses(NodeContext context) {
+        this.context = context;
         this.catalog = context.catalog();
         this.judge = new LossJudge(catalog, context.leaders());
     }
@@ -47,6 +55,24 @@ final class Losses {
                 .mapToLong(recovery -> recovery.keptIn(shard.id()))
                 .min()
                 .orElse(GroupTicket.NOTHING_LOST);
+    }
+
+    /**
+     * Holds back the answer that a group was made until its feed's shards stamp above its own. If the group is lost, all later writes
+     * are then above {@link #groupsLostAfter}, whatever the clocks show.
+     */
+    <T> CompletableFuture<T> onceFeedIsPast(Shard shard, Feed feed, @Nullable Located start, T answer) {
+        long made = shard.closedStamp();
+        if (start == null || start.stamp() == Stamps.NONE || start.stamp() >= made) {
+            return completedFuture(answer);
+        }
+        BitSet shards = new BitSet();
+        feed.markShards(feed.layout(), stream -> shards);
+        return Futures.all(shards.stream()
+                        .filter(other -> other != shard.id())
+                        .mapToObj(other -> context.leaders().call(new ClosePast(other, made)))
+                        .toList())
+                .thenApply(closed -> answer);
     }
 
     CompletableFuture<Void> check(List<Cursor> given) {

@@ -30,6 +30,7 @@ final class Replies {
             boolean committed,
             LogEnd logEnd,
             int recoveries,
+            long wentBackTo,
             Dates dates) {
         List<Grant> grants = new ArrayList<>();
         boolean moreToCome = mayInherit;
@@ -37,7 +38,7 @@ final class Replies {
             Seat seat = stored.seats().get(stream);
             if (seat.holder() == member && member != NOBODY) {
                 long mayPass = reports.mayPass(stored, stream);
-                grants.add(new Grant(seat.epoch(), stored.resumePoint(stream), seat.isRevoked(), mayPass));
+                grants.add(new Grant(seat.epoch(), stored.resumePoint(stream), seat.isRevoked(), mayPass, wentBackTo));
             }
             moreToCome |= seat.heir() == member && seat.isRevoked();
         }

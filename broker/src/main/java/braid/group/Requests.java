@@ -93,12 +93,15 @@ final class Requests {
         if (request instanceof Join join) {
             return context.catalog()
                     .requireFeed(join.feed())
-                    .thenCompose(feed ->
-                            coordinators.of(shards.led(shard.id()), name).join(join, feed, permit));
+                    .thenCompose(feed -> coordinators
+                            .of(shards.led(shard.id()), name)
+                            .join(join, feed, permit)
+                            .thenCompose(joined -> losses.onceFeedIsPast(shard, feed, join.start(), joined)));
         }
         if (request instanceof Advance advance) {
             return feedOf(advance)
                     .thenCompose(feed -> advance(coordinators.of(shards.led(shard.id()), name), advance, feed, permit)
+                            .thenCompose(saved -> losses.onceFeedIsPast(shard, feed, advance.start(), saved))
                             .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                                     ? losses.checkCommitWithoutGroup(shard, advance)
                                             .thenCompose(sound -> CompletableFuture.failedFuture(failure))

@@ -7,6 +7,8 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
+import braid.model.Stamps;
+import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Kafka's consumers, HTTP workers and readers that are no workers go back to their group's checkpoints without a word, so their groups
  * can never show that.
+ *
+ * <p>A loss in the group's own shard stops it wherever its feed lies. An older record need not be behind: it may be from before a seek
+ * back or a drop, and a lost group is made anew from a start that has moved on since.
  *
  * <p>A group with its own cursors never stops. Those are saved with the changes, and the next worker's read checks them.
  */
@@ -48,7 +53,7 @@ final class StopRule {
             boolean mayBeNew = catalog.recoveriesWithGroupsInDoubt().stream().anyMatch(this::mayHaveTakenBackTheRecord);
             throw new BraidException(
                     ErrorCode.CURSOR_UNSAFE,
-                    ("Group '%s' is stopped, since it may have processed changes after %s that %s has given up: %s."
+                    ("Group '%s' is stopped, since it may depend on what came after %s, which %s has given up: %s."
                                     + " Check its copy, then run 'braid group resume' or 'braid group seek'.%s")
                             .formatted(
                                     name,
@@ -70,8 +75,20 @@ final class StopRule {
         return switch (group.kind()) {
             case CHECKPOINTS, WHOLE_FEED -> group.with(group.uncommitted().clearedOf(checksum));
             case KAFKA -> GroupRecord.ofKafka(group.owner(), group.kafka().withKnownLoss(checksum));
-            case OWN_CURSORS -> group;
+            case OWN_CURSORS -> group.with(group.uncommitted().clearedOf(UncommittedWork.lastRecoveryIn(catalog)));
         };
+    }
+
+    /** Returns {@link Grant#wentBackTo}. A worker with its own cursors needs the group's record only for a stream that has none. */
+    long wentBackTo(GroupRecord group) {
+        return group.kind() != Kind.OWN_CURSORS || losses().isEmpty()
+                ? Stamps.NONE
+                : lossesAfter(group.uncommitted().clearedThrough()).stream()
+                        .filter(this::mayHaveTakenBackTheRecord)
+                        .mapToLong(loss -> loss.keptIn(GroupRouter.shardOf(name, catalog.shards())))
+                        .map(kept -> Math.max(kept, Stamps.NONE + 1))
+                        .min()
+                        .orElse(Stamps.NONE);
     }
 
     /** Clears a Kafka group of the losses so far, which took nothing from it in the topics that it may yet add. */
@@ -122,15 +139,16 @@ final class StopRule {
         if (uncleared.isEmpty()) {
             return null;
         }
-        boolean mayHaveGoneBack = uncleared.stream().anyMatch(this::mayHaveTakenBackTheRecord);
+        for (Recovery loss : uncleared) {
+            if (mayHaveTakenBackTheRecord(loss)) {
+                return new Stop(loss, "its own record may have gone back, so repeat any later seek or drop");
+            }
+        }
         Abandoned abandoned = work.abandoned();
         List<Recovery> sinceAbandoned = abandoned == null ? List.of() : lossesAfter(abandoned.lastRecovery());
         BitSet shards = new BitSet();
         (feed != null ? Stream.of(feed) : topicsOf(group))
                 .forEach(each -> each.markShards(each.layout(), stream -> shards));
-        if (isKafka && mayHaveGoneBack) { // It may have had more topics.
-            shards.set(0, catalog.shards());
-        }
         for (Recovery loss : uncleared) {
             long kept = shards.stream()
                     .filter(loss::concerns)
@@ -140,9 +158,7 @@ final class StopRule {
             if (kept == Recovery.SPARED) {
                 continue;
             }
-            if (mayHaveGoneBack) {
-                return new Stop(loss, "its own record of its workers may have been lost too");
-            } else if (feed == null || group.kind() == Kind.WHOLE_FEED || work.hasOtherReaders()) {
+            if (feed == null || group.kind() == Kind.WHOLE_FEED || work.hasOtherReaders()) {
                 return new Stop(loss, "its readers cannot show how far they had come");
             } else if (abandoned != null && kept < abandoned.through() && sinceAbandoned.contains(loss)) {
                 return new Stop(loss, "a worker dropped out without a last commit");

@@ -6,6 +6,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.ReadProtocol.Described;
 import java.time.Duration;
@@ -221,6 +222,9 @@ public final class GroupWorker implements Source {
     private void open(HeldStream holding) {
         Grant grant = holding.grant;
         Cursor own = options.store == null ? null : options.store.gained(grant.stream(), grant.epoch());
+        if (own == null) {
+            requireNoLostStart(grant);
+        }
         Cursor start = own == null ? grant.start() : own;
         if (start.stream() != grant.stream()) {
             throw new BraidException(
@@ -229,6 +233,19 @@ public final class GroupWorker implements Source {
         }
         requireNoGrowthBetween(start, grant.start().position());
         holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
+    }
+
+    /** A loss can bring back a dropped group in place of its successor, which this worker's start has made. */
+    private void requireNoLostStart(Grant grant) {
+        if (grant.wentBackTo() != Stamps.NONE
+                && options.hasStart
+                && options.reading.start.mayPrecede(grant.start(), grant.wentBackTo(), feed(), intake.scan.dates())) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_UNSAFE,
+                    ("Stream %d has no saved cursor, and group '%s' starts later than this worker asks. A restore or a forced recovery"
+                                    + " may have undone a drop of the group. If so, drop it again. Otherwise join with the start 'latest'.")
+                            .formatted(grant.stream(), options.group));
+        }
     }
 
     /** The streams that a resize added would begin at the group's start, and so skip what this one gave them. */

@@ -4,6 +4,7 @@ import static braid.protocol.Arguments.require;
 
 import braid.host.Loop;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -137,16 +138,35 @@ public final class Start {
             Loop clock,
             Function<Locate, CompletableFuture<Located>> locator,
             Supplier<CompletableFuture<GroupTicket>> tickets) {
-        if (!isEdge()) {
+        if (edge == null || edge == Edge.TIME) {
             return locate(described, List.of(), false, clock, locator);
         }
         return tickets.get()
                 .thenCompose(ticket -> locate(described, List.of(), false, clock, locator)
                         .thenApply(now -> !ticket.mayBeOfALostGroup()
                                 ? now
-                                : new Located(
-                                        isEarliest() ? Stamps.NONE : Math.min(ticket.lostAfter(), now.stamp()),
-                                        now.recoveries())));
+                                : new Located(Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
+    }
+
+    /** Returns whether a group that was made with this start, at some time after a stamp, can have begun before another's start. */
+    boolean mayPrecede(Cursor other, long madeAfter, Feed feed, Dates dates) {
+        long stamp = other.position().stamp();
+        if (edge == null) {
+            return value != NO_STAMP && value < stamp;
+        }
+        return switch (edge) {
+            case EARLIEST ->
+                other.lineage().earliestAt() == Stamps.NONE
+                        && feed.keptLayouts().get(0).since() < stamp;
+            case TIME -> Math.max(Stamps.NONE, dates.firstStampAt(value, dates.millisOf(madeAfter)) - 1) < stamp;
+            case AGE -> asOf(madeAfter) < stamp;
+            case LATEST -> false;
+        };
+    }
+
+    /** Returns the lowest stamp that a start which moves with time can have stood for since another stamp. */
+    private long asOf(long stamp) {
+        return isEarliest() ? Stamps.NONE : Math.max(Stamps.NONE, stamp - Stamps.ofMillis(value));
     }
 
     static Cursor cursorAt(Located located, Feed feed, int stream, int place) {

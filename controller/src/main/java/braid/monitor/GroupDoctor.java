@@ -75,7 +75,7 @@ final class GroupDoctor {
                                             ? "consumers get TOPIC_AUTHORIZATION_FAILED"
                                             : "workers get CURSOR_UNSAFE"),
                     GroupProbe.isMarkedStopped(lost.get(0).status())
-                            ? "Check the group's copy, then run 'braid group resume %s', or seek to a time before the loss."
+                            ? "Check the group's copy, then run 'braid group resume %s', or seek to a time before the loss. Repeat any seek or drop that was lost."
                                     .formatted(shellWord(name))
                             : "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
                                     .formatted(seekToEarliest(lost)));

@@ -35,7 +35,8 @@ final class StopCheck {
                     ErrorCode.CURSOR_UNSAFE,
                     "Group '" + group
                             + "' is stopped, since it may have processed records that a restore or a forced recovery"
-                            + " has given up. Check its copy, then run 'braid group resume' or 'braid group seek'."));
+                            + " has given up. Check its copy, then run 'braid group resume' or 'braid group seek'."
+                            + " Repeat any seek or drop that was lost."));
         });
     }
 

@@ -195,7 +195,7 @@ final class GroupCommand {
                                 new Resumed(false, stopped),
                                 "These groups may have processed changes that are lost:\n  "
                                         + String.join("\n  ", stopped)
-                                        + "\nNothing has changed. Check their copies, then add --force.");
+                                        + "\nNothing has changed. Check their copies, repeat any seek or drop that was lost, then add --force.");
             }
         }
 

@@ -66,7 +66,7 @@ final class RecoveryReport {
                     .append(" Once all of yours are back, run 'braid group accept-new'.\n");
         }
         if (steps.stream().anyMatch(step -> step.shard() >= 0)) {
-            text.append("Groups that may have processed lost changes stop until 'braid group resume'.\n");
+            text.append("Groups that may have lost changes, a seek or a drop stop until 'braid group resume'.\n");
         }
         List<Integer> silent = steps.get(0).silent();
         if (!applied && !silent.isEmpty()) {

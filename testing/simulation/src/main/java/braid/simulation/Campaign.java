@@ -59,6 +59,8 @@ public final class Campaign {
                 LossSeries.run(seed, story);
             } else if (seed % SEEDS_PER_SERIES == 1) {
                 RivalHistories.run(seed, story);
+            } else if (seed % SEEDS_PER_SERIES == 2) {
+                GroupSetbacks.run(seed, story);
             }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {
