@@ -39,9 +39,10 @@ public final class LeftOutFolder {
     /**
      * One replica's missing changes, counted by table.
      *
-     * @param lastTerm with {@code lastIndex}, where its log ends. Of two nodes' replicas, the one that ends later is the better.
+     * @param era in which its log ends. Each recovery ends one, and loses other changes.
+     * @param lastTerm with {@code lastIndex}, where its log ends. Of two replicas of one era, the one that ends later is the better.
      */
-    public record MissingChanges(int shard, long lastTerm, long lastIndex, Map<String, Long> tables) {}
+    public record MissingChanges(int shard, long era, long lastTerm, long lastIndex, Map<String, Long> tables) {}
 
     /** A table as one replica means it; {@code kept} if the cluster can read the changes of it that both logs have. */
     private record Named(int id, String name, boolean kept) {}
@@ -122,7 +123,7 @@ public final class LeftOutFolder {
             }
             LogPosition end = replica.log().end();
             if (!counts.isEmpty()) {
-                all.add(new MissingChanges(replica.log().shard(), end.term(), end.index(), counts));
+                all.add(new MissingChanges(replica.log().shard(), Eras.of(end.term()), end.term(), end.index(), counts));
             }
         }
         return all;

@@ -87,12 +87,13 @@ final class SalvageCommand extends BraidCommand {
             List<List<Object>> rows = new ArrayList<>();
             missing.changes.forEach(shard -> shard.tables()
                     .forEach((name, count) ->
-                            rows.add(List.of(shard.shard(), shard.lastTerm(), shard.lastIndex(), name, count))));
+                            rows.add(List.of(shard.shard(), shard.era(), shard.lastTerm(), shard.lastIndex(), name, count))));
             parts.add((found.mayRepeatKeptChanges()
                             ? "The cluster may lack these changes. 'braid put' leaves out those that it has."
                             : "The cluster lacks these changes.")
-                    + " Print a table's with --table.");
-            parts.add(Output.table(List.of("SHARD", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES"), rows));
+                    + " Print a table's with --table.\n"
+ + "Take a shard from one folder for each era: that with the highest last term, and then index.");
+            parts.add(Output.table(List.of("SHARD", "ERA", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES"), rows));
         }
         if (!missing.catalog.isEmpty()) {
             parts.add("The cluster's catalog lacks these. Repeat the commands that made them.\n  "

@@ -129,6 +129,34 @@ class SalvageCommandTest {
         }
     }
 
+    @Test
+    void foldersThatDifferentRecoveriesLeftOutAreOfDifferentEras(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            List<String> eras = new ArrayList<>();
+            for (String key : List.of("b", "c")) {
+                cluster.kill(2);
+                cluster.start(2);
+                cluster.awaitReady();
+                cluster.kill(2);
+                shell.run("put", "orders", key, "lost").succeeded();
+                recoverFromNodeTwo(cluster);
+                for (int node : List.of(0, 1)) {
+                    String summary = shell.run("node", "salvage", cluster.dataDir(node)).succeeded();
+                    assertThat(summary).contains("one folder for each era", "SHARD  ERA");
+                    eras.add(summary.substring(summary.indexOf("CHANGES")).split("\\s+", -1)[2]);
+                    Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
+                    cluster.start(node);
+                }
+                cluster.awaitReady();
+            }
+
+            assertThat(eras.get(0)).isEqualTo(eras.get(1)).isNotEqualTo(eras.get(2));
+            assertThat(eras.get(2)).isEqualTo(eras.get(3));
+        }
+    }
+
     /** The lines are those of a log of release 0.3.0, which is proven to share nothing with the cluster's. */
     @Test
     void aSalvagedChangeThatTheTableHasIsNotSavedAgain(@TempDir Path folder) throws Exception {
