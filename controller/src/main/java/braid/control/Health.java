@@ -55,11 +55,11 @@ final class Health {
 
     /** While the catalog is down, it goes by this node's copy. */
     private CompletableFuture<ClusterStatus> assess() {
-        CompletableFuture<?> fresh = catalog.cluster() == 0
-                ? completedFuture(null)
-                : catalog.refresh().exceptionally(behind -> null);
-        return fresh.thenCompose(done -> surveyor.surveyAll())
-                .thenApply(census -> Assessment.of(catalog, census, context.config(), founding.waitingFor()))
+        CompletableFuture<Boolean> fresh = catalog.cluster() == 0
+                ? completedFuture(false)
+                : catalog.refresh().handle((done, behind) -> behind == null);
+        return fresh.thenCompose(current -> surveyor.surveyAll()
+                .thenApply(census -> Assessment.of(catalog, current, census, context.config(), founding.waitingFor())))
                 .thenApply(this::withOutage);
     }
 

@@ -42,6 +42,9 @@ public final class Assessment {
                     + " Then give them up with 'braid cluster set --retention DURATION --force'.";
 
     private final CatalogCopy catalog;
+    /** Whether the catalog's leader has confirmed the copy. If not, any node may have been given replicas since. */
+    private final boolean current;
+
     private final Census census;
     /** How many replicas a shard should have, with the nodes that there are. */
     private final long copies;
@@ -56,8 +59,9 @@ public final class Assessment {
     private final Map<Integer, Integer> led = new HashMap<>();
     private @Nullable Map<Integer, List<Stalled>> streamsByShard;
 
-    private Assessment(CatalogCopy catalog, Census census) {
+    private Assessment(CatalogCopy catalog, boolean current, Census census) {
         this.catalog = catalog;
+        this.current = current;
         this.census = census;
         this.copies = Math.min(
                 ReplicaSets.COPIES,
@@ -65,8 +69,8 @@ public final class Assessment {
     }
 
     /** {@code unformed} says what a new cluster waits for, and is null for any other. */
-    public static ClusterStatus of(CatalogCopy catalog, Census census, NodeConfig asked, @Nullable String unformed) {
-        return new Assessment(catalog, census).assess(asked, unformed);
+    public static ClusterStatus of(CatalogCopy catalog, boolean current, Census census, NodeConfig asked, @Nullable String unformed) {
+        return new Assessment(catalog, current, census).assess(asked, unformed);
     }
 
     public static String whyHeld(CatalogCopy catalog) {
@@ -166,7 +170,7 @@ public final class Assessment {
                 census.isDiskFull(node),
                 held.getOrDefault(node, 0),
                 led.getOrDefault(node, 0),
-                neededBy.getOrDefault(node, List.of()),
+                neededBy.getOrDefault(node, current ? List.of() : List.of(Catalog.SHARD)),
                 catalog.ignoredIn(card),
                 census.isDiskHung(node) && !census.isDiskFull(node));
     }

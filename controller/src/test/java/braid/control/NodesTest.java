@@ -183,6 +183,24 @@ class NodesTest {
     }
 
     @Test
+    void aCutOffNodeDoesNotVouchForASpareThatHasTakenItsPlace() {
+        TestCluster four = TestCluster.of(4);
+        four.await(four.admin.drain(3));
+        four.awaitStatus(now -> now.healthy() && now.nodes().get(3).replicas() == 0);
+        List.of("db1", "db2", "db3").forEach(other -> four.world.network().cut("db0", other));
+        four.runFor(5_000);
+        four.await(four.connect(1).admin().cancelDrain(3));
+        four.runFor(60_000);
+        four.kill(2);
+
+        for (int asked : List.of(1, 0)) {
+            assertThat(four.await(four.node(asked).control().status()).nodes().get(3).neededBy())
+                    .as("as node %d sees it", asked)
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
     void stoppingNodeHandsAllItsLeadershipsAwayAndGetsThemBackOnlyAfterARestart() {
         cluster.await(cluster.node(0).control().prepareToStop());
         for (int i = 0; i < 20; i++) {
