@@ -184,6 +184,11 @@ public final class Admin {
         return once(ticket -> new RemoveNode(ticket, node)).thenAccept(done -> {});
     }
 
+    /** Does the same even to a node that awaits a salvage, or to an id that the catalog does not know, as after a restore. */
+    public CompletableFuture<Void> removeByForce(int node) {
+        return once(ticket -> new RemoveNode(ticket, node, true)).thenAccept(done -> {});
+    }
+
     /** Says what {@link #recover(Recovered)} would keep and put at risk. */
     public CompletableFuture<Recovered> previewRecovery(int shard) {
         return planRecovery(List.of(shard)).thenApply(plan -> plan.get(0));

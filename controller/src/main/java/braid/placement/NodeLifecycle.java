@@ -1,5 +1,6 @@
 package braid.placement;
 
+import braid.metadata.ConsentWait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -53,7 +54,7 @@ public final class NodeLifecycle {
                 RemoveNode.class,
                 remove -> requireLiveSuccessors(remove.node())
                         .thenCompose(enough -> editor.decide(draft -> {
-                            long held = remove(draft, remove.node());
+                            long held = remove(draft, remove.node(), remove.force());
                             editor.orders().confirm(draft, RequestOrdering.node(remove.node()), remove.ticket());
                             return held;
                         }))
@@ -124,14 +125,28 @@ public final class NodeLifecycle {
     }
 
     /** Returns how many replicas the node still holds. */
-    private long remove(Draft draft, int node) {
+    private long remove(Draft draft, int node, boolean force) {
         long held = heldBy(node);
-        if (catalog.member(node) != null && held == 0) {
+        boolean isDue = catalog.member(node) != null || (force && node >= 0 && !catalog.wasRemoved(node));
+        if (isDue && held == 0) {
+            if (!force) {
+                requireNothingToSalvage(node);
+            }
             retire(draft, catalog, List.of(node));
         } else if (!catalog.wasRemoved(node)) {
             setDraining(draft, node, true);
         }
         return held;
+    }
+
+    private void requireNothingToSalvage(int node) {
+        ConsentWait wait = ConsentWait.of(catalog, node);
+        if (wait != null) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "%s So it was not removed. %s Or add --force, if the folder is salvaged or gone."
+                            .formatted(wait.cause(), wait.remedy()));
+        }
     }
 
     /** Keeps nothing of nodes but their ids. */

@@ -129,7 +129,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * One node. The counts leave out the catalog.
      *
      * @param lost it stayed dead for so long that its replicas are rebuilt elsewhere
-     * @param neededBy the shards that would lose their majority if it stopped now
+     * @param neededBy the shards that would lose their majority if it stopped now. Without the catalog that is unknown, so it is never empty then.
      * @param ignoredSettings the lines of its file that ask for something else than the cluster's settings
      */
     public record NodeStatus(
@@ -181,7 +181,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Drains a node and then forgets it. Refused with a retry hint while it still holds a replica. */
     @Tag(134)
-    public record RemoveNode(long ticket, int node) implements Request<Done> {}
+    public record RemoveNode(long ticket, int node, boolean force) implements Request<Done> {
+        public RemoveNode(long ticket, int node) {
+            this(ticket, node, false);
+        }
+    }
 
     /** Says how these shards would be forced back to life; with none, all that cannot elect a leader. */
     @Tag(135)

@@ -98,12 +98,26 @@ abstract class RetireCommand extends ClientCommand {
             description = "Drain a node, live or dead, and then retire its number for good.",
             footer = "  braid node remove 7")
     static final class Remove extends RetireCommand {
+        private static final String IF_UP = "Stop it, and delete its data folder.";
+        private static final String IF_DOWN = "If it has missed a forced recovery, its data folder may have the only copy of"
+                + " acknowledged writes: start it once, and run 'braid node salvage FOLDER'. Otherwise delete the folder.";
+
+        @Option(
+                names = "--force",
+                description = "Even if it has stopped to keep changes for a salvage, or a restore has forgotten it.")
+        boolean force;
+
         @Override
         void run(BraidClient client) {
-            client.await(client.admin().drainForRemoval(node));
-            awaitEmpty(client);
-            client.await(client.admin().remove(node));
-            report("removed", "Node " + node + " is removed. Stop it, and delete its data folder.");
+            List<NodeStatus> known = client.await(client.admin().status()).nodes().stream()
+                    .filter(each -> each.id() == node)
+                    .toList();
+            if (!(force && known.isEmpty())) {
+                client.await(client.admin().drainForRemoval(node));
+                awaitEmpty(client);
+            }
+            client.await(force ? client.admin().removeByForce(node) : client.admin().remove(node));
+            report("removed", "Node " + node + " is removed. " + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
         }
     }
 
@@ -132,7 +146,7 @@ abstract class RetireCommand extends ClientCommand {
                 if (Duration.ofNanos(System.nanoTime() - start).compareTo(patience) >= 0) {
                     throw new BraidException(
                             ErrorCode.BUSY,
-                            "Node %d is not safe to stop: %s would have no majority without it. %s"
+                            "Node %d is not safe to stop: %s may have no majority without it. %s"
                                     .formatted(
                                             node,
                                             Words.shards(find(status).neededBy()),
