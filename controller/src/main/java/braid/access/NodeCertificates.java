@@ -55,13 +55,27 @@ final class NodeCertificates {
     }
 
     /** Throws if a link that greets as a node has shown an ended certificate, and closes it if that ends later. */
-    void admit(Link link, String hash) {
+    void admit(Link link, int node, String hash) {
         BraidException refusal = refusalOf(link, hash);
         if (refusal != null) {
             throw refusal;
         }
         shown.put(link, hash);
         link.onClosed(reason -> shown.remove(link));
+        if (!hash.isEmpty() && wasRemovedWithoutRecord(node)) {
+            context.loop().execute(() -> {
+                var unused = context.leaders().callOnce(new DeclareCertificate(node, hash));
+            });
+        }
+    }
+
+    /** A member that has yet to declare its certificate may have the same, and could then never do so. */
+    private boolean wasRemovedWithoutRecord(int node) {
+        Schema.Retired retired = catalog.get(Schema.RETIRED, "");
+        return retired != null
+                && retired.nodes().contains(node)
+                && usedBy(node).isEmpty()
+                && catalog.members().stream().noneMatch(member -> usedBy(member.node()).isEmpty());
     }
 
     private void record(Draft draft, DeclareCertificate declared) {

@@ -93,7 +93,7 @@ final class TokenGuard implements Access {
     @Override
     public void greet(Link link, Hello hello) {
         if (hello.node() != LinkProtocol.CLIENT) {
-            certificates.admit(link, hello.token());
+            certificates.admit(link, hello.node(), hello.token());
             return;
         }
         if (hello.token().isEmpty()) {
