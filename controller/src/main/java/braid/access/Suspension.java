@@ -1,5 +1,9 @@
 package braid.access;
 
+import braid.protocol.Arguments;
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,7 +19,6 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -32,6 +35,9 @@ final class Suspension {
 
     /** There is one, named by the empty string, for as long as any token is suspended. */
     private static final Kind<State> STATE = new Kind<>("suspension/", State.class);
+
+    /** White space, a byte order mark, or a comment. */
+    private static final Pattern BETWEEN_NAMES = Pattern.compile("[\\s\\uFEFF]+|#.*");
 
     private static final String ALL = "*";
     private static final long LOOK_MICROS = 500_000;
@@ -53,6 +59,8 @@ final class Suspension {
     private final NodeContext context;
     private Runnable onBegun = () -> {};
     private @Nullable State state;
+    private List<String> lastRead = List.of();
+    private List<String> lastRefused = List.of();
 
     Suspension(NodeContext context) {
         this.context = context;
@@ -60,17 +68,25 @@ final class Suspension {
         follow();
     }
 
-    void serve(Editor editor) {
+    void serve(Editor editor, Supplier<Set<String>> tokenNames) {
         editor.onLoss(
                 draft -> draft.put(STATE, "", new State(context.loop().random().nextInt(), List.of())));
         editor.serve(
                 AcceptTokens.class,
                 request -> editor.edit(draft -> {
                     if (state != null && state.id == request.suspension()) {
+                        requireKnown(request.names(), tokenNames.get());
                         accept(draft, request.names());
                     }
                 }));
         look();
+    }
+
+    /** A stray word can reverse what the others mean. It is not repeated, since it may be a secret. */
+    private static void requireKnown(List<String> words, Set<String> known) {
+        for (int i = 0; i < words.size(); i++) {
+            Arguments.require(words.get(i).equals(ALL) || known.contains(words.get(i)), "Word %d is not the name of a token.", i + 1);
+        }
     }
 
     void onBegun(Runnable listener) {
@@ -124,7 +140,17 @@ final class Suspension {
         if (state == null) {
             again.run();
         } else {
-            Futures.whenDone(context.loop(), passOn(state), done -> again.run(), refusal -> again.run());
+            Futures.whenDone(context.loop(), passOn(state), done -> again.run(), refusal -> {
+                warnOnce(refusal);
+                again.run();
+            });
+        }
+    }
+
+    private void warnOnce(BraidException refusal) {
+        if (refusal.code() == ErrorCode.INVALID_ARGUMENT && !lastRead.equals(lastRefused)) {
+            lastRefused = lastRead;
+            LOG.warn("The file accept-tokens has accepted nothing. {} Correct it.", refusal.getMessage());
         }
     }
 
@@ -132,6 +158,7 @@ final class Suspension {
         Worker worker = context.host().worker("tokens");
         Disk disk = context.host().disk();
         return worker.submit(() -> namesIn(disk, now.file()))
+                .thenApply(names -> lastRead = names)
                 .thenCompose(names -> names.isEmpty()
                         ? completedFuture(true)
                         : context.leaders()
@@ -149,7 +176,7 @@ final class Suspension {
         try (Disk.File file = disk.open(name)) {
             byte[] text = new byte[(int) Math.min(file.size(), MAX_FILE_BYTES)];
             file.read(0, text, 0, text.length);
-            return Arrays.stream(new String(text, UTF_8).split("\\s+"))
+            return BETWEEN_NAMES.splitAsStream(new String(text, UTF_8))
                     .filter(word -> !word.isEmpty())
                     .toList();
         } catch (NoSuchFileException none) {

@@ -1,5 +1,6 @@
 package braid.access;
 
+import java.util.stream.Collectors;
 import static braid.catalog.Schema.TOKEN;
 import static braid.protocol.Arguments.require;
 
@@ -56,7 +57,7 @@ final class TokenStore {
     }
 
     void serve(Editor editor) {
-        suspension.serve(editor);
+        suspension.serve(editor, () -> all().stream().map(Token::name).collect(Collectors.toSet()));
         editor.serve(
                 CreateToken.class,
                 request -> editor.order(

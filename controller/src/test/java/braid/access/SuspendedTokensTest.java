@@ -106,6 +106,27 @@ final class SuspendedTokensTest {
     }
 
     @Test
+    void aByteOrderMarkHidesNoNameAndACommentAcceptsNone() throws IOException {
+        restore(backUp());
+
+        write(world, "db1", fileToWrite(world, admin), "\uFEFFstayer # not *\r\n# leaver\r\n");
+
+        assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
+        assertThat(outcomeFor(leaver)).contains("suspended");
+    }
+
+    @Test
+    void aFileWithAWordThatNamesNoTokenAcceptsNone() throws IOException {
+        restore(backUp());
+        String file = fileToWrite(world, admin);
+
+        write(world, "db1", file, "* but leaver");
+
+        assertThat(outcomeFor(leaver)).contains("suspended");
+        assertThat(host(1).disk().list(file)).containsExactly(file);
+    }
+
+    @Test
     void aFileForAnEarlierRestoreAcceptsNothing() throws IOException {
         List<SimDisk.Image> backup = backUp();
         restore(backup);
