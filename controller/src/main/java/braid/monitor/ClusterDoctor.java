@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.placement.ReplicaSets;
 import static braid.monitor.Phrases.named;
 import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
 import static braid.protocol.MonitorProtocol.Severity.NOTE;
@@ -99,6 +100,14 @@ final class ClusterDoctor {
         return doctor.findings;
     }
 
+    /** Returns the shards that serve and wait for no replica, but have too few, as after a forced recovery. */
+    static List<ShardStatus> withTooFewReplicas(ClusterStatus status) {
+        long wanted = Math.min(ReplicaSets.COPIES, status.nodes().stream().filter(node -> !node.draining()).count());
+        return status.shards().stream()
+                .filter(shard -> shard.leader() >= 0 && shard.waitingFor().isEmpty() && shard.replicas().size() < wanted)
+                .toList();
+    }
+
     private void examineZone(String zone, List<NodeStatus> nodes) {
         ClusterSettings settings = status.settings();
         String rebuilding = settings == null
@@ -124,7 +133,7 @@ final class ClusterDoctor {
         String effect = node.lost()
                 ? "It has stayed down, so its replicas are rebuilt wherever there is room."
                 : switch (node.replicas()) {
-                    case 0 -> "No shard counts on it.";
+                    case 0 -> "It holds no replica.";
                     case 1 -> "Its shard is short of a copy.";
                     default -> "Each of its " + node.replicas() + " shards is short of a copy.";
                 };
@@ -268,6 +277,7 @@ final class ClusterDoctor {
                         problem.replace(Assessment.SALVAGE_TABLES, "").strip(),
                         Assessment.SALVAGE_TABLES));
         byBlockers(false).forEach(this::examineLeaderless);
+        examineCopies();
         byBlockers(true).forEach((blockers, shards) -> {
             List<Integer> returning = blockers.stream()
                     .filter(node -> Stream.of(down, full, hung, damaged).noneMatch(ill -> ill.contains(node)))
@@ -281,6 +291,18 @@ final class ClusterDoctor {
                         "Wait, and stop no other node meanwhile. If it lasts, check the network between the nodes.");
             }
         });
+    }
+
+    private void examineCopies() {
+        List<ShardStatus> shards = withTooFewReplicas(status);
+        if (!shards.isEmpty()) {
+            add(
+                    down.isEmpty() ? NOTE : WARNING,
+                    Ailment.SHORT_OF_A_COPY,
+                    nameOf(shards),
+                    "There are fewer than three copies, so a lost disk can lose acknowledged writes.",
+                    down.isEmpty() ? "Wait for the copying, and stop no node meanwhile." : "Start the nodes that are down, or add others.");
+        }
     }
 
     private void examineLeaderless(List<Integer> blockers, List<ShardStatus> shards) {

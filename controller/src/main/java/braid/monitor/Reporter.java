@@ -210,7 +210,7 @@ final class Reporter {
                 (int) cluster.shards().stream()
                         .filter(shard ->
                                 shard.leader() >= 0 && !shard.waitingFor().isEmpty())
-                        .count(),
+                        .count() + ClusterDoctor.withTooFewReplicas(cluster).size(),
                 cluster.available(),
                 lagsOf(measured));
     }
