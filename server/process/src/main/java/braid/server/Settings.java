@@ -82,7 +82,8 @@ public final class Settings {
         int id = file.require(ID);
         Address advertised = advertisedIn(file);
         List<Address> founders = file.require(FOUNDERS);
-        int size = file.get(SIZE).orElse(founders.size());
+        // A cluster that has grown lists more founders than the size that it began with.
+        int size = Math.max(file.get(SIZE).orElse(0), founders.size());
         checkFounders(file, id, advertised, founders, size);
         int cores = Runtime.getRuntime().availableProcessors();
         return new NodeConfig(

@@ -105,6 +105,14 @@ final class ConfigurationTest {
     }
 
     @Test
+    void aClusterThatHasGrownListsThreeFoundersAndKeepsItsSize() throws IOException {
+        NodeConfig grown = config("id = 3\ndata = d\ncluster.size = 1\ncluster.founders = a:1, b:1, c:1");
+
+        assertThat(grown.founders()).hasSize(3);
+        assertThat(grown.clusterSize()).isEqualTo(3);
+    }
+
+    @Test
     void aMissingSettingOrAnotherEncodingIsNamed() throws IOException {
         assertThatThrownBy(() -> config("data = d")).hasMessageContaining("Add the line 'id = ...'");
         Path file = Files.writeString(folder.resolve("wide.conf"), LEAST, UTF_16);
