@@ -122,6 +122,9 @@ final class TrimProposer {
     }
 
     void onWish(Shard shard, int node, Wish wish, boolean isStalledByFullDisks) {
+        if (wish.settings().limitsSize() && node == context.self()) {
+            LastSizeLimit.follow(shard, wish.settings().retentionBytes());
+        }
         if (!wish.settings().equals(decidedUnder)) {
             decidedUnder = wish.settings();
             follow();

@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.retention.LastSizeLimit;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.group.GroupProbe;
@@ -27,9 +28,7 @@ import braid.shard.ShardProtocol.Count;
 import braid.shard.Shards;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -52,10 +51,6 @@ final class Probe {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final CachedValue<Long> freeBytes;
-    private final Map<Integer, Long> trimmedUnderALowerLimit = new HashMap<>();
-
-    /** In bytes, or 0 for none. */
-    private long sizeLimit;
 
     Probe(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
@@ -63,8 +58,6 @@ final class Probe {
         this.catalog = catalog;
         this.freeBytes = new CachedValue<>(
                 context.loop(), () -> context.host().worker("monitor").submit(this::askDisk));
-        noteSizeLimit();
-        catalog.onChange(this::noteSizeLimit);
     }
 
     /** Answers a {@link ProbeProtocol.Look}. */
@@ -203,24 +196,14 @@ final class Probe {
     private long keptMillis(Shard shard) {
         long trimmed = shard.logs().history().trimmedThrough();
         Lapse byAge = shard.marks().lapse();
-        if (sizeLimit == 0
+        ClusterSettings settings = catalog.settings();
+        if (settings == null || !settings.limitsSize()
                 || (byAge != null && trimmed <= byAge.through())
-                || trimmed <= trimmedUnderALowerLimit.getOrDefault(shard.id(), 0L)) {
+                || trimmed <= LastSizeLimit.of(shard).trimmedBeforeRaise()) {
             return catalog.retentionMillis();
         }
         Dates dates = catalog.dates();
         return Math.min(catalog.retentionMillis(), dates.ageMillis(trimmed, nowIn(shard) - dates.leadMillis()));
-    }
-
-    private void noteSizeLimit() {
-        ClusterSettings settings = catalog.settings();
-        long limit = settings == null ? 0 : settings.retentionBytes();
-        if (sizeLimit > 0 && limit > sizeLimit) {
-            shards.all()
-                    .forEach(shard -> trimmedUnderALowerLimit.put(
-                            shard.id(), shard.logs().history().trimmedThrough()));
-        }
-        sizeLimit = limit;
     }
 
     private long nowIn(Shard shard) {

@@ -3,7 +3,7 @@
  * who ask share the answers. It only reads, so a wrong figure here can harm nothing else.
  *
  * <p>May use: protocol, catalog, control, group, history, metadata, partition, peer, placement, raft, readiness, replication,
- * shard.
+ * retention, shard.
  */
 @NullMarked
 package braid.monitor;

@@ -183,6 +183,41 @@ final class DoctorTest {
     }
 
     @Test
+    void theAlarmOfASizeLimitDoesNotReturnWithARestartOnceThatIsRaised() {
+        Ward ward = new Ward(3);
+        limitSize(ward, 4L << 20);
+        for (int i = 0; i < 30; i++) {
+            ward.world.await(ward.client.writer().put("orders", "key0", ward.world.noise(500_000)));
+            ward.runFor(1);
+        }
+        ward.runFor(10);
+        GroupWorker worker = ward.work(ward.hire("search", "worker", 0, 1, 2, 3));
+        ward.runFor(5);
+        ward.world.await(worker.leave());
+        ward.write(1);
+        ward.runFor(600);
+        assertThat(ward.findings()).extracting(Finding::ailment).contains(Ailment.GROUP_NEAR_EXPIRY);
+
+        limitSize(ward, 1L << 40);
+        for (int node = 0; node < 3; node++) {
+            ward.host(node).kill();
+            ward.start(node);
+        }
+        ward.runFor(20);
+
+        assertThat(ward.findings())
+                .extracting(Finding::ailment)
+                .containsExactly(Ailment.GROUP_BEHIND, Ailment.SETTING_IGNORED);
+    }
+
+    private static void limitSize(Ward ward, long bytes) {
+        ward.world.await(ward.client
+                .admin()
+                .previewSettings(Duration.ofDays(1), bytes, null)
+                .thenCompose(ward.client.admin()::changeSettings));
+    }
+
+    @Test
     void aGroupsNameStaysOneWordInTheCommandsOfARemedy() {
         Ward ward = aMinuteAfterAGroupStopped("Bob's $(x) é", 1);
         assertThat(ward.only(Ailment.GROUP_BEHIND).remedy()).contains("braid group drop Bob\\'s\\ \\$\\(x\\)\\ é'");
