@@ -26,14 +26,19 @@ public record LastSizeLimit(long bytes, long trimmedBeforeRaise) {
     static void follow(Shard shard, long bytes) {
         LastSizeLimit last = of(shard);
         long trimmed = shard.logs().history().trimmedThrough();
-        if (trimmed == 0 || last.bytes == bytes || shard.loggedRegisters(KEY).stream().anyMatch(logged -> in(logged).bytes == bytes)) {
+        if (trimmed == 0
+                || last.bytes == bytes
+                || shard.loggedRegisters(KEY).stream().anyMatch(logged -> in(logged).bytes == bytes)) {
             return;
         }
-        LastSizeLimit next = new LastSizeLimit(bytes, last.bytes > 0 && bytes > last.bytes ? trimmed : last.trimmedBeforeRaise);
+        LastSizeLimit next =
+                new LastSizeLimit(bytes, last.bytes > 0 && bytes > last.bytes ? trimmed : last.trimmedBeforeRaise);
         var unused = shard.update(List.of(new Put(KEY, Put.ANY, Records.encode(LastSizeLimit.class, next))));
     }
 
     private static LastSizeLimit in(@Nullable Register register) {
-        return register == null ? new LastSizeLimit(0, 0) : Records.decode(LastSizeLimit.class, requireNonNull(register.value()));
+        return register == null
+                ? new LastSizeLimit(0, 0)
+                : Records.decode(LastSizeLimit.class, requireNonNull(register.value()));
     }
 }

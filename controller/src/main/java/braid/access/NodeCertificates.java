@@ -75,7 +75,8 @@ final class NodeCertificates {
         return retired != null
                 && retired.nodes().contains(node)
                 && usedBy(node).isEmpty()
-                && catalog.members().stream().noneMatch(member -> usedBy(member.node()).isEmpty());
+                && catalog.members().stream()
+                        .noneMatch(member -> usedBy(member.node()).isEmpty());
     }
 
     private void record(Draft draft, DeclareCertificate declared) {

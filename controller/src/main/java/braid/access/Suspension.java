@@ -1,9 +1,5 @@
 package braid.access;
 
-import braid.protocol.Arguments;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,10 +13,14 @@ import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.protocol.Arguments;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,7 +85,10 @@ final class Suspension {
     /** A stray word can reverse what the others mean. It is not repeated, since it may be a secret. */
     private static void requireKnown(List<String> words, Set<String> known) {
         for (int i = 0; i < words.size(); i++) {
-            Arguments.require(words.get(i).equals(ALL) || known.contains(words.get(i)), "Word %d is not the name of a token.", i + 1);
+            Arguments.require(
+                    words.get(i).equals(ALL) || known.contains(words.get(i)),
+                    "Word %d is not the name of a token.",
+                    i + 1);
         }
     }
 
@@ -176,7 +179,8 @@ final class Suspension {
         try (Disk.File file = disk.open(name)) {
             byte[] text = new byte[(int) Math.min(file.size(), MAX_FILE_BYTES)];
             file.read(0, text, 0, text.length);
-            return BETWEEN_NAMES.splitAsStream(new String(text, UTF_8))
+            return BETWEEN_NAMES
+                    .splitAsStream(new String(text, UTF_8))
                     .filter(word -> !word.isEmpty())
                     .toList();
         } catch (NoSuchFileException none) {

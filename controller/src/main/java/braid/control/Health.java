@@ -59,7 +59,8 @@ final class Health {
                 ? completedFuture(false)
                 : catalog.refresh().handle((done, behind) -> behind == null);
         return fresh.thenCompose(current -> surveyor.surveyAll()
-                .thenApply(census -> Assessment.of(catalog, current, census, context.config(), founding.waitingFor())))
+                        .thenApply(census ->
+                                Assessment.of(catalog, current, census, context.config(), founding.waitingFor())))
                 .thenApply(this::withOutage);
     }
 

@@ -1,6 +1,5 @@
 package braid.monitor;
 
-import braid.placement.ReplicaSets;
 import static braid.monitor.Phrases.named;
 import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
 import static braid.protocol.MonitorProtocol.Severity.NOTE;
@@ -18,6 +17,7 @@ import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.placement.Assessment;
+import braid.placement.ReplicaSets;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -102,9 +102,13 @@ final class ClusterDoctor {
 
     /** Returns the shards that serve and wait for no replica, but have too few, as after a forced recovery. */
     static List<ShardStatus> withTooFewReplicas(ClusterStatus status) {
-        long wanted = Math.min(ReplicaSets.COPIES, status.nodes().stream().filter(node -> !node.draining()).count());
+        long wanted = Math.min(
+                ReplicaSets.COPIES,
+                status.nodes().stream().filter(node -> !node.draining()).count());
         return status.shards().stream()
-                .filter(shard -> shard.leader() >= 0 && shard.waitingFor().isEmpty() && shard.replicas().size() < wanted)
+                .filter(shard -> shard.leader() >= 0
+                        && shard.waitingFor().isEmpty()
+                        && shard.replicas().size() < wanted)
                 .toList();
     }
 
@@ -301,7 +305,9 @@ final class ClusterDoctor {
                     Ailment.SHORT_OF_A_COPY,
                     nameOf(shards),
                     "There are fewer than three copies, so a lost disk can lose acknowledged writes.",
-                    down.isEmpty() ? "Wait for the copying, and stop no node meanwhile." : "Start the nodes that are down, or add others.");
+                    down.isEmpty()
+                            ? "Wait for the copying, and stop no node meanwhile."
+                            : "Start the nodes that are down, or add others.");
         }
     }
 

@@ -1,6 +1,5 @@
 package braid.monitor;
 
-import braid.retention.LastSizeLimit;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.group.GroupProbe;
@@ -22,6 +21,7 @@ import braid.protocol.StatsProtocol.Counter;
 import braid.raft.Role;
 import braid.readiness.Activity;
 import braid.replication.ReplicaStatus;
+import braid.retention.LastSizeLimit;
 import braid.shard.LogMarks.Lapse;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Count;
@@ -197,7 +197,8 @@ final class Probe {
         long trimmed = shard.logs().history().trimmedThrough();
         Lapse byAge = shard.marks().lapse();
         ClusterSettings settings = catalog.settings();
-        if (settings == null || !settings.limitsSize()
+        if (settings == null
+                || !settings.limitsSize()
                 || (byAge != null && trimmed <= byAge.through())
                 || trimmed <= LastSizeLimit.of(shard).trimmedBeforeRaise()) {
             return catalog.retentionMillis();

@@ -208,9 +208,10 @@ final class Reporter {
                         .filter(shard -> shard.leader() < 0)
                         .count(),
                 (int) cluster.shards().stream()
-                        .filter(shard ->
-                                shard.leader() >= 0 && !shard.waitingFor().isEmpty())
-                        .count() + ClusterDoctor.withTooFewReplicas(cluster).size(),
+                                .filter(shard -> shard.leader() >= 0
+                                        && !shard.waitingFor().isEmpty())
+                                .count()
+                        + ClusterDoctor.withTooFewReplicas(cluster).size(),
                 cluster.available(),
                 lagsOf(measured));
     }

@@ -69,7 +69,8 @@ public final class Assessment {
     }
 
     /** {@code unformed} says what a new cluster waits for, and is null for any other. */
-    public static ClusterStatus of(CatalogCopy catalog, boolean current, Census census, NodeConfig asked, @Nullable String unformed) {
+    public static ClusterStatus of(
+            CatalogCopy catalog, boolean current, Census census, NodeConfig asked, @Nullable String unformed) {
         return new Assessment(catalog, current, census).assess(asked, unformed);
     }
 

@@ -1,6 +1,5 @@
 package braid.placement;
 
-import braid.metadata.ConsentWait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
@@ -9,6 +8,7 @@ import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Member;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
+import braid.metadata.ConsentWait;
 import braid.metadata.ControlProtocol.Missing;
 import braid.metadata.Draft;
 import braid.metadata.Editor;

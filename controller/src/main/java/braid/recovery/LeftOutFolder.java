@@ -123,7 +123,8 @@ public final class LeftOutFolder {
             }
             LogPosition end = replica.log().end();
             if (!counts.isEmpty()) {
-                all.add(new MissingChanges(replica.log().shard(), Eras.of(end.term()), end.term(), end.index(), counts));
+                all.add(new MissingChanges(
+                        replica.log().shard(), Eras.of(end.term()), end.term(), end.index(), counts));
             }
         }
         return all;

@@ -194,7 +194,10 @@ class NodesTest {
         four.kill(2);
 
         for (int asked : List.of(1, 0)) {
-            assertThat(four.await(four.node(asked).control().status()).nodes().get(3).neededBy())
+            assertThat(four.await(four.node(asked).control().status())
+                            .nodes()
+                            .get(3)
+                            .neededBy())
                     .as("as node %d sees it", asked)
                     .isNotEmpty();
         }

@@ -49,7 +49,9 @@ class AfterARecoveryTest {
         for (int millis : new int[] {5_000, 60_000}) {
             cluster.runFor(millis);
 
-            assertThat(cluster.await(cluster.node(0).monitor().metrics()).cluster().shardsShortOfACopy())
+            assertThat(cluster.await(cluster.node(0).monitor().metrics())
+                            .cluster()
+                            .shardsShortOfACopy())
                     .isEqualTo(13);
             assertThat(cluster.await(cluster.client.call(new Diagnose())).findings())
                     .anyMatch(each -> each.ailment() == Ailment.SHORT_OF_A_COPY && each.severity() == Severity.WARNING);

@@ -99,8 +99,9 @@ abstract class RetireCommand extends ClientCommand {
             footer = "  braid node remove 7")
     static final class Remove extends RetireCommand {
         private static final String IF_UP = "Stop it, and delete its data folder.";
-        private static final String IF_DOWN = "If it has missed a forced recovery, its data folder may have the only copy of"
-                + " acknowledged writes: start it once, and run 'braid node salvage FOLDER'. Otherwise delete the folder.";
+        private static final String IF_DOWN =
+                "If it has missed a forced recovery, its data folder may have the only copy of"
+                        + " acknowledged writes: start it once, and run 'braid node salvage FOLDER'. Otherwise delete the folder.";
 
         @Option(
                 names = "--force",
@@ -116,8 +117,11 @@ abstract class RetireCommand extends ClientCommand {
                 client.await(client.admin().drainForRemoval(node));
                 awaitEmpty(client);
             }
-            client.await(force ? client.admin().removeByForce(node) : client.admin().remove(node));
-            report("removed", "Node " + node + " is removed. " + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
+            client.await(
+                    force ? client.admin().removeByForce(node) : client.admin().remove(node));
+            report(
+                    "removed",
+                    "Node " + node + " is removed. " + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
         }
     }
 

@@ -86,13 +86,13 @@ final class SalvageCommand extends BraidCommand {
         if (!missing.changes.isEmpty()) {
             List<List<Object>> rows = new ArrayList<>();
             missing.changes.forEach(shard -> shard.tables()
-                    .forEach((name, count) ->
-                            rows.add(List.of(shard.shard(), shard.era(), shard.lastTerm(), shard.lastIndex(), name, count))));
+                    .forEach((name, count) -> rows.add(
+                            List.of(shard.shard(), shard.era(), shard.lastTerm(), shard.lastIndex(), name, count))));
             parts.add((found.mayRepeatKeptChanges()
                             ? "The cluster may lack these changes. 'braid put' leaves out those that it has."
                             : "The cluster lacks these changes.")
                     + " Print a table's with --table.\n"
- + "Take a shard from one folder for each era: that with the highest last term, and then index.");
+                    + "Take a shard from one folder for each era: that with the highest last term, and then index.");
             parts.add(Output.table(List.of("SHARD", "ERA", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES"), rows));
         }
         if (!missing.catalog.isEmpty()) {

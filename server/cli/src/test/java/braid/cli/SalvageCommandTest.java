@@ -143,7 +143,8 @@ class SalvageCommandTest {
                 shell.run("put", "orders", key, "lost").succeeded();
                 recoverFromNodeTwo(cluster);
                 for (int node : List.of(0, 1)) {
-                    String summary = shell.run("node", "salvage", cluster.dataDir(node)).succeeded();
+                    String summary =
+                            shell.run("node", "salvage", cluster.dataDir(node)).succeeded();
                     assertThat(summary).contains("one folder for each era", "SHARD  ERA");
                     eras.add(summary.substring(summary.indexOf("CHANGES")).split("\\s+", -1)[2]);
                     Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));

@@ -1,22 +1,22 @@
 package braid.simulation;
 
-import braid.wire.Envelope;
-import braid.link.LinkProtocol.Hello;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.access.Security;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
+import braid.link.LinkProtocol.Hello;
 import braid.model.Token;
 import braid.node.Node;
 import braid.testing.SimHost;
 import braid.testing.World;
+import braid.wire.Envelope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,18 @@ class ForgottenRemovalTest {
         host.onFailure(stops::add);
         Node.start(
                 host,
-                new NodeConfig(node, address, address, "", FOUNDERS, 3, 1, "", "", NodeConfig.Policy.DEFAULT, NodeConfig.Tuning.DEFAULT),
+                new NodeConfig(
+                        node,
+                        address,
+                        address,
+                        "",
+                        FOUNDERS,
+                        3,
+                        1,
+                        "",
+                        "",
+                        NodeConfig.Policy.DEFAULT,
+                        NodeConfig.Tuning.DEFAULT),
                 Security.of(Token.hashOf(TOKEN), "none").withCertificate(certificate));
         world.runFor(Duration.ofSeconds(5));
     }
