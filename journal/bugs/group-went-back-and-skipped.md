@@ -27,7 +27,7 @@ keep a resumed group from skipping, and cover groups with their own cursors, whi
 | Start a stream without a cursor at the worker's earlier start | If only the program's setting has changed, old changes could overwrite newer ones of a partition that has moved. |
 
 **Test.** `GroupSetbacks` in the simulation loses seeks, drops and groups at random, under wrong clocks. A group must get all that it is owed, also once it is resumed.
-15 of the 20 seeds of `GroupSetbacksTest` failed without the fix. The three scripts now get `CURSOR_UNSAFE`.
+15 of the 20 seeds of `GroupSetbacksTest` failed without the fix, 2 without the check of the grant, and 1 without the closing. The three scripts now get `CURSOR_UNSAFE`.
 
 **Cost.** Groups of a recovered shard need `group resume` though their feed lost nothing, as do new ones there until `accept-new`. That also holds, once, after an upgrade,
 for a recovery by 0.6.0. Making a group takes up to one more entry in each shard of its feed, and needs them all, also for `Start.afterStamp` of a past stamp.

@@ -73,11 +73,13 @@ final class SimKafkaMember {
     private String coordinator = "";
     private String id = "";
     private int generation;
+    private long[] resumedAfter;
     private int refusedJoins;
 
     SimKafkaMember(SimCluster cluster, KafkaTeam team) {
         this.cluster = cluster;
         this.team = team;
+        this.resumedAfter = team.committed().clone();
         this.topic = team.feed().name();
         this.host = cluster.newHost("member");
         this.client = new SimKafkaClient(cluster, host);
@@ -179,6 +181,7 @@ final class SimKafkaMember {
                         .map(TopicPartition::partition)
                         .toList();
         long[] acknowledged = team.committed().clone();
+        resumedAfter = acknowledged;
         var request = new OffsetFetchRequestData()
                 .setGroupId(team.name())
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(partitions)));
@@ -244,7 +247,7 @@ final class SimKafkaMember {
     private void noteRefusedFetches() {
         if (consumers.stream()
                 .anyMatch(each -> each.isStopped() && (team.client() != SARAMA || withoutOffset.get(each.partition)))) {
-            team.log().onOffsetRefused(cluster.trimmableWrites());
+            team.log().onOffsetRefused(cluster.trimmableWrites(), resumedAfter);
         }
     }
 
@@ -296,7 +299,7 @@ final class SimKafkaMember {
         }
         if (error == Errors.TOPIC_AUTHORIZATION_FAILED || error == Errors.OFFSET_OUT_OF_RANGE) {
             check(team.whole() == null, "A good offset was refused", this, error);
-            team.log().onOffsetRefused(cluster.trimmableWrites());
+            team.log().onOffsetRefused(cluster.trimmableWrites(), resumedAfter);
             throw new BraidException(ErrorCode.UNAVAILABLE, error.name());
         }
         check(error == Errors.NONE, "A good member was refused", this, error);

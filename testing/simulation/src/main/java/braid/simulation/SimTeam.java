@@ -109,6 +109,9 @@ final class SimTeam {
         /** By stream, the epoch of the last batch, for as long as the worker has the stream. */
         private final Map<Integer, Long> held = new HashMap<>();
 
+        /** The changes that lie behind every cursor which the database can give this worker. */
+        private final Set<Write> saved = new HashSet<>(database == null ? Set.of() : processed);
+
         private Worker(GroupOptions options) {
             this.options = options.onLost(held::remove);
             join();
@@ -167,6 +170,7 @@ final class SimTeam {
                     process(batch);
                 } else if (database.save(batch)) {
                     process(batch);
+                    batch.forEach(change -> saved.add(cluster.identify(change)));
                     reportDone(member, batch.cursor());
                 }
             }
@@ -186,13 +190,19 @@ final class SimTeam {
                 losses.onTold();
             } else {
                 check(
-                        why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
+                        why.code() == ErrorCode.CURSOR_EXPIRED && mayHaveExpired(),
                         "A worker was refused for good",
                         why.code(),
                         why);
             }
             member = null;
             log.onStopped();
+        }
+
+        private boolean mayHaveExpired() {
+            return cluster.history.writes().stream()
+                    .limit(cluster.trimmableWrites())
+                    .anyMatch(write -> !saved.contains(write) || cluster.prunedThrough(feed.id()) > 0);
         }
 
         /** A database keeps its cursors, whatever becomes of the worker. */

@@ -7,15 +7,17 @@ import static braid.simulation.check.Promises.require;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a Kafka group was given, committed and was told, in a run that may trim or lose changes. No commit may carry it past
  * a record that no member got. If any member got a lost change, one must get an error, and the group commits no newer one until an operator has resumed it.
  */
 public final class KafkaGroupLog {
-    private record Delivery(int partition, Write write) {}
+    private record Delivery(int partition, long offset, Write write) {}
 
     private final ClientHistory history;
     private final List<Delivery> deliveries = new ArrayList<>();
@@ -31,7 +33,7 @@ public final class KafkaGroupLog {
     }
 
     public void onRecord(int partition, long offset, Write write) {
-        deliveries.add(new Delivery(partition, write));
+        deliveries.add(new Delivery(partition, offset, write));
         positionsIn(partition).set((int) (offset % SHIFT_STEP));
     }
 
@@ -50,9 +52,17 @@ public final class KafkaGroupLog {
         isTold = true;
     }
 
-    /** A member's program has seen an error for an offset, which lasts until someone moves the group. */
-    public void onOffsetRefused(int trimmableWrites) {
-        require(history.loss() != null || trimmableWrites > 0, "A Kafka group was refused a good offset");
+    /**
+     * A member's program has seen an error for an offset, which lasts until someone moves the group.
+     *
+     * @param committed by partition, the offsets that the group had committed before the member last resumed
+     */
+    public void onOffsetRefused(int trimmableWrites, long[] committed) {
+        Set<Write> due = new HashSet<>(history.writes().subList(0, trimmableWrites));
+        deliveries.stream()
+                .filter(each -> each.offset < committed[each.partition])
+                .forEach(each -> due.remove(each.write));
+        require(history.loss() != null || !due.isEmpty(), "A Kafka group was refused a good offset");
         isTold = true;
         isStopped = true;
     }
