@@ -43,11 +43,14 @@ public final class SlowUplink {
             delay += random.nextDouble() < lossShare ? RETRANSMIT_MICROS : 0;
         }
         if (bytesPerSecond > 0) {
-            // A flow that is done within a packet's time takes no share from a long message.
-            long rivals = flows.values().stream()
-                    .filter(other -> other != flow && other.busyUntil > now + PACKET_MICROS)
-                    .count();
-            flow.busyUntil = Math.max(now, flow.busyUntil) + bytes * (1 + rivals) * 1_000_000 / bytesPerSecond;
+            long alone = bytes * 1_000_000 / bytesPerSecond;
+            // A rival that is done within a packet's time takes its share only until then.
+            long ofRivals = flows.values().stream()
+                    .filter(other -> other != flow && other.busyUntil > now)
+                    .mapToLong(other -> other.busyUntil - now)
+                    .map(left -> left > PACKET_MICROS ? alone : Math.min(left, alone))
+                    .sum();
+            flow.busyUntil = Math.max(now, flow.busyUntil) + alone + ofRivals;
             delay += flow.busyUntil - now;
         }
         return delay;
