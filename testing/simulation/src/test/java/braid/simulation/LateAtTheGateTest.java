@@ -35,7 +35,7 @@ final class LateAtTheGateTest extends Story {
         flooding = false;
         world.runUntil(writer::isDone);
 
-        assertThat(longestGapMicros).isLessThan(5_000_000);
+        assertThat(longestGapMicros).isLessThan(2_000_000);
     }
 
     private void flood(HandProducer producer) {

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -187,22 +188,25 @@ final class PinnedTablesTest extends Story {
         world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         assertThat(saved()).hasSize(2);
 
-        var asked = new FetchPartition()
-                .setPartition(1)
-                .setFetchOffset(acknowledged)
-                .setPartitionMaxBytes(1 << 20);
+        Record first = firstRecordFrom(0);
+        Record kept = firstRecordFrom(first.offset() + 1);
+        assertThat(List.of(first, kept)).map(Record::valueSize).containsExactly(1, 2);
+        assertThat(kept.offset()).as(ExpectedToFail.SYMPTOM).isEqualTo(acknowledged);
+    }
+
+    private Record firstRecordFrom(long offset) {
+        var asked = new FetchPartition().setPartition(1).setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
         var request = new FetchRequestData()
                 .setMaxWaitMs(2_000)
                 .setTopics(List.of(new FetchTopic().setTopic(events.name()).setPartitions(List.of(asked))));
         var reply = world.await(client.call(frontend, request, 12, FetchResponseData.class));
-        var records = FetchResponse.recordsOrFail(
-                        reply.responses().get(0).partitions().get(0))
-                .records();
-
-        assertThat(records)
-                .as(ExpectedToFail.SYMPTOM)
-                .map(record -> List.of(record.offset(), (long) record.valueSize()))
-                .containsExactly(List.of(acknowledged, 2L));
+        var answer = reply.responses().get(0).partitions().get(0);
+        for (Record record : FetchResponse.recordsOrFail(answer).records()) {
+            if (record.offset() >= offset) {
+                return record;
+            }
+        }
+        throw new AssertionError("No record came: " + answer);
     }
 
     private long newProducer() {

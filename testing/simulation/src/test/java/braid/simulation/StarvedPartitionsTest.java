@@ -36,6 +36,18 @@ final class StarvedPartitionsTest extends Story {
     @CsvSource({"70, 0, true", "70, 7, true", "200, 7, false", "150, 7, true"})
     void thoughOneIsAlwaysSlowToOpen(int delayMillis, int restSeconds, boolean reconnects) {
         begin(6, 2, 2);
+        assertTheFarOneIsRead(delayMillis, restSeconds, reconnects);
+    }
+
+    /** The fetch that waits for it outlasts the simulated client's usual 5 s, but not a stock client's 30 s. */
+    @Test
+    void thoughOneTakesOverFiveSecondsToOpen() {
+        begin(6, 2, 2);
+        consumer.patiently();
+        assertTheFarOneIsRead(200, 7, true);
+    }
+
+    private void assertTheFarOneIsRead(int delayMillis, int restSeconds, boolean reconnects) {
         save(keyIn(1));
         List<String> far = cluster.replicasOf(1).stream().map(SimNode::name).toList();
         network.intercept((from, to, envelope, wire) ->
