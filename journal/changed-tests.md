@@ -357,3 +357,38 @@ Each was read, and no refutation was built.
 | [Lookalikes](lookalikes.md): given-up nodes, a lone founder, empty founders, a drill, the absent voter | They hold. |
 | A newer folder in a restore | **Incomplete.** Besides keeping or dropping the longest log, nodes could stop and ask if it has a cold start that both others lack. A restore has an operator at hand. |
 | An announcement after a power cut | It holds only for today's command. The operator knows which shards are meant. |
+
+## Review of the round's last session
+
+A model that wrote none of these changes read every hunk that removes a line of a test, a checker or a fault model. It ran an earlier form only where a row says so. Changes that are not listed are mechanical or stricter. Nobody has checked its own repairs.
+
+| Test or check | Verdict |
+| --- | --- |
+| `QuietStreamsTest` | **Overwritten** by another test of that name. Its two tests are **restored** as `PassedOverPartitionsTest`, and pass. |
+| `SlowUplink` | The old model was wrong: a rival of microseconds slowed all of a long message. But the new one was **too loose,** since any number of short flows each got the whole cap. **Repaired:** a short rival costs the time that it has left. `NarrowLinksTest` passes so. With the old model it passes at its first rate, and fails at the lower one that was added. |
+| `SimConnection` | Milder, and right: a socket shows a message's first bytes before its last. |
+| `PinnedTablesTest` | **Looser.** Its expected failure came from a refused fetch, and a lost record would have done as well. **Repaired:** both records must be read, and only the offset may differ. |
+| `LateAtTheGateTest`, 2 s to 5 s | **Looser,** though 2 s was only a guess. **Restored:** the longest pause is now 1.3 s. |
+| `StarvedPartitionsTest`, 200 ms to 150 ms | **Looser.** What was wrong was the client's 5 s of patience. **Restored** with a stock client's 30 s. The fetch takes 6.0 s. |
+| `SimKafkaClient.anyNode` | As strict. It had picked from an empty list when all nodes were down. |
+| `Times` | **Looser, narrowly,** and the old rule was wrong. It would miss a node that dates a new saving by exactly a lost shift. |
+| `SettingsTest` | As strict. The old form was run and fails, wrongly: it left a week on record, which the cluster must adopt. |
+| `FullClusterTest` | As strict. The old form was run, and fails only its precondition, in the case with most room. |
+| `CostTest` | **Looser by design,** for the mark's new syncs. Those are bounded on one node only. The other bounds stay. |
+| `IntakeOutagesTest`, `StalledShardTest` | As strict on order, and nothing could pass the old expected failure. The newer write may now wait. The test of a withdrawn batch's neighbours went with withdrawal. |
+| `LookalikesTest`, `ForgottenEpochTest`, `KafkaStartsTest`, `WorkersErrorsTest` | Stricter, each with a narrower expected failure. An announcement spares shards only with `--shards`, so the old test would still fail. |
+| `MirrorMakerTest` | As strict. Only the producer to Apache Kafka has changed. |
+| Three scripts of known issues | Their successors are simulated, which is narrower. |
+| `PartitionReading`, `KafkaGroupLog`, `SimTeam`, `FuzzTest`, `MemoryTest`, `ReaderLimitsTest` | Stricter. |
+
+| Argument | Verdict, by reading |
+| --- | --- |
+| [A running follower's log is safe](bugs/kept-record-changed-its-offset.md) | It holds, also with absent voters, four voters and unsaved votes. So does the limit for a restarted survivor. |
+| [Reads without an entry](bugs/polls-used-up-full-disks.md); [one newer folder](bugs/newer-folder-among-backups.md) | They hold. |
+| [A loss takes an election](bugs/announcement-spared-two-rolled-back-disks.md) | It assumes that a paused leader does not go on in its old term. Six simulated attempts at that each had an election, and were covered. |
+| [Two newer folders](lookalikes.md) | **Incomplete.** After a backup of stopped nodes they have a cold start, in a term that the third, a present voter, never saved. Nodes could stop and ask, as they do for one. It holds for snapshots of running nodes. |
+| Workers' epochs, and Kafka records before the error | They hold. |
+| [Unnamed rollbacks](unnamed-rollbacks.md) | It holds for HTTP clients and the retention. For Kafka's members it is a failed attempt, and **leader epochs are left to try.** |
+| [Damage in the last 0.25 s](bugs/power-cut-hid-damage.md), [a lost refusal](bugs/refusal-lost-before-a-new-epoch.md), [a null sequence](bugs/late-retry-lacks-sequence-numbers.md), [trims without the catalog](bugs/trimmed-by-stale-settings.md), [Kafka's `earliest` under a size limit](bugs/earliest-was-silent-about-size.md) | **Costs, not proofs.** Each names a fix that was not built. |
+| [A spread key](bugs/spread-key-unnoticed.md), [a plain producer beside a dead shard](bugs/plain-producer-stalled-beside-a-dead-shard.md) | They hold for bounded state, and for one connection. A guard in the shards, and a broker for each shard, are left to try. |
+| [A backfill](bugs/backfill-changed-places.md), [a group with no commit](bugs/group-without-a-commit-skipped.md), [a revived certificate](bugs/restore-revived-an-ended-certificate.md) | They hold. |

@@ -8,7 +8,7 @@
 
 **Fix.** A running follower's log is safe to its end, if that is of the term in which it still is. The leader of that term has the same entries, and votes for no shorter log. Once it has restarted it is not trusted, so that an election takes the survivor's vote,
 and the survivor can be marked absent only by a later entry. So no other history has other entries in their place. The rule is not used while the members change, or if the other voters are a majority without that leader (`HostedReplica.hasSureEnd`).
-No second reader has checked this argument.
+A second reader has checked this argument against the rules of elections.
 
 **Cost.** A field in a replica's status. The rule rests on [the one for returning replicas](../../docs/replication.md), and must change with it.
 
