@@ -189,10 +189,13 @@ final class Group {
     }
 
     /** Takes in a consumer. Unless it is new, its id must be a member's. */
-    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, StampBarrier line, boolean isNew) {
+    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, StampBarrier line, boolean isNew, long arrivedAt) {
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
+        if (isNew && member != null && member.arrivedAt > arrivedAt) {
+            error = Errors.FENCED_INSTANCE_ID; // Its successor's join has overtaken it.
+        }
         if (error == Errors.NONE && !hasRoomFor(profile, member)) {
             error = Errors.GROUP_MAX_SIZE_REACHED;
         }
@@ -209,6 +212,7 @@ final class Group {
                 profile,
                 isNew ? JoinPoint.of(line) : requireNonNull(member).joined.joinedAgainAt(line),
                 loop);
+        joiner.arrivedAt = isNew ? arrivedAt : requireNonNull(member).arrivedAt;
         if (member != null) {
             joiner.assignment = member.assignment;
             members.remove(member.id());

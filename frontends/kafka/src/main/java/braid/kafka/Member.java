@@ -62,6 +62,9 @@ final class Member {
 
     final JoinPoint joined;
 
+    /** When its first join reached this coordinator. One that was read from the record came before all others. */
+    long arrivedAt = Long.MIN_VALUE;
+
     long heardAt;
 
     /** When its offsets were last {@linkplain StoredGroup#watchOffsets checked}. */

@@ -90,6 +90,9 @@ final class MembershipRequests {
                 protocols,
                 SkipGuard.isNeededFor(call, protocols));
         Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
+        long arrivedAt = call.broker().loop.nowMicros();
+        // A static consumer that has gone must not take the place of its successor.
+        boolean mayFence = isNew && request.groupInstanceId() != null;
         CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
         List<String> topics = protocols.stream()
                 .flatMap(each -> ConsumerMetadata.topicsOf(request.protocolType(), each.metadata()).stream())
@@ -97,9 +100,10 @@ final class MembershipRequests {
         CompletableFuture<GroupTicket> ticket = StopCheck.ticketUnlessStopped(call.caller(), request.groupId(), topics);
         return KafkaErrors.orElse(
                 ticket.thenCompose(going -> line)
+                        .thenCompose(drawn -> mayFence ? call.awaited().thenApply(waits -> drawn) : line)
                         .thenCompose(drawn -> call.withGroup(
                                 request.groupId(),
-                                stored -> stored.join(profileAt.apply(drawn), request.protocolType(), drawn, isNew),
+                                stored -> stored.join(profileAt.apply(drawn), request.protocolType(), drawn, isNew, arrivedAt),
                                 refuse)),
                 why -> {
                     if (!why.isRetryable()) {

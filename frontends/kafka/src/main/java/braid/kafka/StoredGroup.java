@@ -110,8 +110,8 @@ final class StoredGroup {
     }
 
     CompletableFuture<JoinGroupResponseData> join(
-            Member.Profile profile, String type, StampBarrier line, boolean isNew) {
-        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line, isNew);
+            Member.Profile profile, String type, StampBarrier line, boolean isNew, long arrivedAt) {
+        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line, isNew, arrivedAt);
         weigh();
         return answer;
     }

@@ -2,7 +2,10 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaChecks.DrawLine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -84,7 +87,50 @@ final class KafkaMembersTest extends Story {
         assertThat(syncAsStatic(old)).isEqualTo(Errors.FENCED_INSTANCE_ID);
     }
 
+    @Test
+    void aJoinThatItsOldSelfLeftInACutLinkDoesNotFenceIt() {
+        var old = new SimKafkaClient(cluster, cluster.newHost("old"));
+        assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
+        network.cutOneWay(old.host.name(), node(coordinator).name());
+        var unused = sendStaticJoin(old, "any");
+        world.runFor(100_000);
+        old.close();
+        JoinGroupResponseData restarted = joinAsStatic("any");
+
+        network.heal();
+        pass(3);
+
+        assertThat(syncAsStatic(restarted)).isEqualTo(Errors.NONE);
+    }
+
+    /** The old one's machine has died, so its connection seems open. */
+    @Test
+    void norDoesOneThatWasHeldUpInTheCoordinator() {
+        var old = new SimKafkaClient(cluster, cluster.newHost("old"));
+        List<Runnable> held = new ArrayList<>();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DrawLine && held.isEmpty()) {
+                held.add(() -> wire.accept(envelope, 0));
+            } else {
+                wire.accept(envelope, 0);
+            }
+        });
+        var unused = sendStaticJoin(old, "any");
+        world.runUntil(() -> !held.isEmpty());
+        network.isolate(old.host.name());
+        JoinGroupResponseData restarted = joinAsStatic("any");
+
+        held.get(0).run();
+        pass(3);
+
+        assertThat(syncAsStatic(restarted)).isEqualTo(Errors.NONE);
+    }
+
     private JoinGroupResponseData joinAsStatic(String protocol) {
+        return world.await(sendStaticJoin(kafka, protocol));
+    }
+
+    private CompletableFuture<JoinGroupResponseData> sendStaticJoin(SimKafkaClient client, String protocol) {
         await(() -> !workers().contains(joined.memberId()));
         var join = new JoinGroupRequestData()
                 .setGroupId(GROUP)
@@ -93,7 +139,7 @@ final class KafkaMembersTest extends Story {
                 .setSessionTimeoutMs(10 * SESSION_MILLIS)
                 .setRebalanceTimeoutMs(SESSION_MILLIS);
         join.protocols().add(new JoinGroupRequestProtocol().setName(protocol));
-        return world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 5, JoinGroupResponseData.class));
+        return client.call(SimNode.kafkaAddressOf(coordinator), join, 5, JoinGroupResponseData.class);
     }
 
     private Errors syncAsStatic(JoinGroupResponseData member) {
