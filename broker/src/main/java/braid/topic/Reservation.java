@@ -21,7 +21,7 @@ public record Reservation(int intake, long round, long id, long[] keys) {
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
     private static final int HASH_BITS = 48;
 
-    /** A partition's records without a key count as one key. */
+    /** Records without a key are not reserved: they replace nothing, and a partition's one intake keeps each producer's order. */
     static long hashOf(long partition, ChangeFormat change) {
         return HASH.hash(change.array(), change.keyOffset(), change.keyLength(), partition) >>> (Long.SIZE - HASH_BITS);
     }

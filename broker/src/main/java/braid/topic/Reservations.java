@@ -190,7 +190,7 @@ final class Reservations {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 long partition = in.readVarint();
                 change.read(in);
-                if (reservation.has(Reservation.hashOf(partition, change))) {
+                if (change.hasKey() && reservation.has(Reservation.hashOf(partition, change))) {
                     return true;
                 }
             }

@@ -46,8 +46,11 @@ final class Reserver {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 change.read(in);
                 int partition = table.partitionOf(change);
-                keys.computeIfAbsent(table.shardOf(partition), shard -> LongStream.builder())
-                        .add(Reservation.hashOf(PartitionIds.of(table.id(), partition), change));
+                LongStream.Builder ofShard =
+                        keys.computeIfAbsent(table.shardOf(partition), shard -> LongStream.builder());
+                if (change.hasKey()) {
+                    ofShard.add(Reservation.hashOf(PartitionIds.of(table.id(), partition), change));
+                }
             }
         }
 

@@ -189,7 +189,8 @@ final class Group {
     }
 
     /** Takes in a consumer. Unless it is new, its id must be a member's. */
-    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, StampBarrier line, boolean isNew, long arrivedAt) {
+    CompletableFuture<JoinGroupResponseData> join(
+            Profile profile, String type, StampBarrier line, boolean isNew, long arrivedAt) {
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());

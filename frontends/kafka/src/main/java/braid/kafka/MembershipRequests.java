@@ -103,7 +103,8 @@ final class MembershipRequests {
                         .thenCompose(drawn -> mayFence ? call.awaited().thenApply(waits -> drawn) : line)
                         .thenCompose(drawn -> call.withGroup(
                                 request.groupId(),
-                                stored -> stored.join(profileAt.apply(drawn), request.protocolType(), drawn, isNew, arrivedAt),
+                                stored -> stored.join(
+                                        profileAt.apply(drawn), request.protocolType(), drawn, isNew, arrivedAt),
                                 refuse)),
                 why -> {
                     if (!why.isRetryable()) {

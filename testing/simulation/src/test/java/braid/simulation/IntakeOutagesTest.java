@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static braid.simulation.HandProducer.record;
 import static braid.simulation.HandProducer.to;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -102,6 +103,41 @@ final class IntakeOutagesTest extends Story {
 
         assertThat(saved).isCompleted();
         network.heal();
+    }
+
+    @Test
+    void norDoAnotherProducersRecordsWithoutAKey() {
+        var events = cluster.createTable("events", 2, "", 2);
+        int partition = events.shardOf(0) == OTHER ? 0 : 1;
+        var plain = new HandProducer(
+                cluster, cluster.newHost("plain"), "", leaderOf(OTHER).id());
+        var free = new SimpleRecord(9, Bytes.utf8("free").copy());
+        ByteWriter records = new ByteWriter();
+        ChangeFormat.writeRecord(records, null, partition, Bytes.utf8("late"), Bytes.EMPTY, Bytes.EMPTY, 1);
+        var late = new ProducerBatch(events.id(), partition, 1, 0, 0, 1, records.view());
+        var unused = cutOnceCommitted(() -> cluster.operator.call(new Produce(INTAKE, List.of(late))));
+
+        var saved = plain.send(to("events", partition, HandProducer.plain(free)));
+        pass(3);
+
+        assertThat(saved).isCompletedWithValueMatching(answer -> answer.errorCode() == 0);
+        network.heal();
+        awaitHealth();
+        pass(5);
+        assertThat(read(ReadOptions.feed("events").untilNow()))
+                .extracting(Change::valueText)
+                .containsExactly("free", "late");
+    }
+
+    @ExpectedToFail
+    void norDoesAKeyThatTheIntakeHadUnderWay() {
+        cutOnceSavedInPart();
+
+        var saved = cluster.operator.writer().put("orders", keyIn(OTHER), "newer");
+        pass(10);
+        network.heal();
+
+        assertThat(saved).as(SYMPTOM).isCompleted();
     }
 
     @Test
@@ -358,20 +394,25 @@ final class IntakeOutagesTest extends Story {
     }
 
     private void cutOnceSavedInPart() {
+        var acknowledged = cutOnceCommitted(() -> send(0, 2, "failed", INTAKE, OTHER));
+        assertThat(acknowledged.getNow(false)).isFalse();
+        producer.client.close();
+        pass(2);
+    }
+
+    private <T> CompletableFuture<T> cutOnceCommitted(Supplier<CompletableFuture<T>> write) {
         network.intercept((from, to, envelope, wire) -> {
             if (!(envelope.message() instanceof WriteProtocol.Write)
                     || cluster.votersOf(OTHER).stream().noneMatch(node -> to.equals(node.name()))) {
                 wire.accept(envelope, 0);
             }
         });
-        var acknowledged = send(0, 2, "failed", INTAKE, OTHER);
+        var answer = write.get();
         world.runFor(200_000);
         cutTheShardsApart();
         network.intercept(null);
         pass(10);
-        assertThat(acknowledged.getNow(false)).isFalse();
-        producer.client.close();
-        pass(2);
+        return answer;
     }
 
     private void cutTheShardsApart() {
