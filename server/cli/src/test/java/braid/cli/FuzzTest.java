@@ -28,6 +28,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import braid.wire.Bytes;
+import braid.wire.Vocabulary;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -260,9 +262,13 @@ class FuzzTest extends SmallHeapFixture {
             int awaited = 1;
             for (int i = 0; i < types.size(); i++) {
                 Message message = requests.make(types.get(i));
-                if (message != null) {
+                if (message == null) {
+                    continue;
+                }
+                byte[] frame = mutator.frameOf(RawSocket.encode(message instanceof Request ? i + 1 : 0, message));
+                if (!isSecured() || !isRestore(frame)) {
                     awaited += message instanceof Request ? 1 : 0;
-                    raw.send(mutator.frameOf(RawSocket.encode(message instanceof Request ? i + 1 : 0, message)));
+                    raw.send(frame);
                 }
             }
             raw.send(types.size() + 1, new GetTicket());
@@ -278,6 +284,15 @@ class FuzzTest extends SmallHeapFixture {
             } catch (IOException closedOrWaiting) {
                 // Both are answers to such input.
             }
+        }
+    }
+
+    /** Damage to its tag can turn another request into an announcement. */
+    private static boolean isRestore(byte[] frame) {
+        try {
+            return Vocabulary.read(Bytes.of(frame).slice(4, frame.length - 4).reader()).message() instanceof RecordRestore;
+        } catch (RuntimeException unreadable) {
+            return false;
         }
     }
 
