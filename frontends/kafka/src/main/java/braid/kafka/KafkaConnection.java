@@ -155,7 +155,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.ledger = broker.stuckWrites
         .new Ledger(
                 writes,
-                budget.newShare(channel.eventLoop(), this::evictStuckWrites).chargedTo(channel));
+                budget.newShare(channel.eventLoop(), this::evictStuckWrites)
+                        .waitingForTheCluster()
+                        .chargedTo(channel));
         this.lane = broker.inflow.new Lane(frames);
         this.leftovers = new Leftovers(channel, frames);
         channel.config()

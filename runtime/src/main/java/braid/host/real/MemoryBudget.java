@@ -84,6 +84,7 @@ public final class MemoryBudget {
         private volatile long waitingSince;
         private volatile int priority = 1;
         private volatile boolean closed;
+        private volatile boolean waitsForItsClient = true;
         private boolean listed;
 
         private Share(EventExecutor owner, Runnable onEvicted) {
@@ -110,6 +111,12 @@ public final class MemoryBudget {
         /** Counts this share as that of whichever token the channel shows. */
         public Share chargedTo(Channel channel) {
             token = () -> tokenOf(channel);
+            return this;
+        }
+
+        /** Says that the client is not at fault for the wait, and so is closed only if the budget is exceeded. */
+        public Share waitingForTheCluster() {
+            waitsForItsClient = false;
             return this;
         }
 
@@ -291,7 +298,9 @@ public final class MemoryBudget {
             long stalledSince = nanoClock.getAsLong() - STALL_NANOS;
             evictDownTo(
                     limit() / 2 - work.get(),
-                    share -> share.bytes > SMALL_BYTES && share.waitingSince - stalledSince <= 0);
+                    share -> share.waitsForItsClient
+                            && share.bytes > SMALL_BYTES
+                            && share.waitingSince - stalledSince <= 0);
         }
     }
 

@@ -93,6 +93,18 @@ final class MemoryBudgetTest {
         assertThat(budget.isCrowded()).isTrue();
     }
 
+    /** Its producer would send the writes again. */
+    @Test
+    void oneThatWaitsForTheClusterIsEvictedOnlyIfItsRoomIsNeeded() {
+        holding("stuck", 70).waitingForTheCluster();
+        pass(60);
+        budget.sweep();
+        assertThat(evicted).isEmpty();
+
+        holding("next", 40);
+        assertThat(evicted).containsExactly("stuck");
+    }
+
     @Test
     void workMakesLargeRequestsWaitFirstAndStalledClientsMakeNoneWait() {
         holding("stalled", 99);

@@ -21,15 +21,15 @@ import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.Message;
+import braid.wire.Vocabulary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import braid.wire.Bytes;
-import braid.wire.Vocabulary;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -290,7 +290,9 @@ class FuzzTest extends SmallHeapFixture {
     /** Damage to its tag can turn another request into an announcement. */
     private static boolean isRestore(byte[] frame) {
         try {
-            return Vocabulary.read(Bytes.of(frame).slice(4, frame.length - 4).reader()).message() instanceof RecordRestore;
+            return Vocabulary.read(Bytes.of(frame).slice(4, frame.length - 4).reader())
+                            .message()
+                    instanceof RecordRestore;
         } catch (RuntimeException unreadable) {
             return false;
         }
