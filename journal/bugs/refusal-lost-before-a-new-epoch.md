@@ -15,4 +15,8 @@ A trace of the batch would have recognised it exactly, but would refuse for ever
 **Test.** `ToldWritersTest.aProducerIsToldThoughItTookANewEpochWithoutGettingTheRefusal`.
 
 **Still open (JN21).** `alsoIfTheRefusedBatchHasExpiredMeanwhile` shows the expired batch with hand-made batches, and is expected to fail. The node sees the same bytes whether the refusal arrived just before the connection broke, or did not.
-To refuse each new epoch until one comes on the connection of the last refusal would close it, and would fail a producer that was told again at each reconnection. That was not built. The program does get an error, the timeout, before its next success.
+The program does get an error, the timeout, before its next success.
+
+**What failed.** A build kept the connection of the last refusal in `Doubt`, and refused a new epoch that came on another, up to the doubt's five times. All of `ToldWritersTest` passed, with the case above.
+But a hand-made producer that had been told, and reconnected before each send, had five more batches of new records refused for good. A quiet producer whose idle connections close looks like that.
+Without the bound it would never write again, and with it six lost refusals still hide the loss. The build was dropped, and was not run with librdkafka itself.

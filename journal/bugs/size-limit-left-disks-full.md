@@ -10,9 +10,13 @@ parts of them, so nodes would choose different files, and all of those would go.
 
 **Cost.** These files go at one a second for each node until there is room to end them.
 
-**Left.** Nodes that disagree on the largest file, and ask before the first trim is applied, each get their one file, though one might have done.
-A head start widens that moment to 5 s. `FreeingRoomTest.aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest` shows both files going, and is expected to fail.
-No fix was built. To go by a majority would free nothing if all three disagree, so the nodes would have to take turns.
+**A file for each node (DC26).** Nodes that disagreed on the largest file, and asked before the first trim was applied, each got their one file, though one would have done.
+Now a full node asks the replicas how much they have of each unsaved file, and counts the most (`UnsavedSizes`), so all rank them alike. To go by a majority would free nothing if all three disagree.
+It costs a full node one more second before its first choice, and each second a small request for each unsaved file and replica. Disks with room send none.
+
+The first build freed nothing with one node down: the largest file's shard could not commit its seal, and all waited for that file. So after ten rounds only the sizes of ended files are taken from others.
+Nodes that do not hear each other within 0.9 s still go by their own sizes, and can still each lose a file. So can nodes with different shards, as on disks with room.
+`FreeingRoomTest.aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest` fails in three cases without the fix, and in the fourth with the first build. This fix ran only in the simulation.
 
 **Tests.** `FreeingRoomTest.aSizeLimitTakesJustEnoughOpenFilesFromFullDisks` and `RetentionTest.theSizeLimitTakesOneUnsavedFileAtATime`.
 On real nodes with 12 files of 22 MB, limits of 50, 200 and 255 MB left 2, 8 and 11 files, the most that fit, and a write was saved within 2 s.

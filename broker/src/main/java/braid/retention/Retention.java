@@ -57,6 +57,7 @@ public final class Retention {
     private final SettingsCheck settingsCheck;
     private final GrowthForecast growth;
     private final TrimNotes notes;
+    private final UnsavedSizes unsaved;
     private final Map<Integer, TrimProposer> ledgers = new TreeMap<>();
 
     /** The sum of the shards' last stamps, which changes with each write. */
@@ -70,6 +71,7 @@ public final class Retention {
         ReplicaAges.serve(context, shards);
         EndCloser.start(context, shards);
         this.notes = new TrimNotes(context, shards);
+        this.unsaved = new UnsavedSizes(context, shards);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
                 .filter(shard -> shard.logs().lastStamp() > 0)
@@ -91,6 +93,7 @@ public final class Retention {
         if (settings == null) {
             return;
         }
+        unsaved.round(settings);
         long[] excess = excessOf(all, settings, 0);
         long[] excessSoon = settings.limitsSize() ? excessOf(all, settings, growth.afterRound(all)) : excess;
         for (int i = 0; i < all.size(); i++) {
@@ -250,11 +253,12 @@ public final class Retention {
 
     /** Returns for each shard the end of the last file that must go, once so many more bytes have come. */
     private long[] excessOf(List<Shard> all, ClusterSettings settings, long comingBytes) {
-        return !settings.limitsSize()
+        return !settings.limitsSize() || unsaved.areAwaited()
                 ? new long[all.size()]
                 : SizeLimit.excessThrough(
                         all.stream()
-                                .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
+                                .map(shard -> SizeLimit.Retained.of(
+                                        shard.logs().history(), start -> unsaved.bytesOf(shard, start)))
                                 .toList(),
                         Math.max(0, roomForHistory(settings.retentionBytes()) - comingBytes));
     }

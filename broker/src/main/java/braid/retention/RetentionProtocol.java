@@ -58,6 +58,13 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     @Tag(624)
     public record Silent(List<Integer> shards) implements Message {}
 
+    /** Asks a replica how much its disk has of the history file with a start. */
+    @Tag(625)
+    public record ReadFileSize(int shard, long start) implements Request<FileSize> {}
+
+    @Tag(626)
+    public record FileSize(long bytes, boolean isEnded) implements Message {}
+
     /** Asks a node for the settings in the file that it runs with. */
     @Tag(116)
     public record ReadFile() implements Request<Configured> {}

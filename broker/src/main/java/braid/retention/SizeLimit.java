@@ -4,21 +4,22 @@ import braid.history.History;
 import braid.history.StoredFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Chooses the files that must go for a node to stay within its size: again and again, the oldest file of the shard
  * that holds most. No clock has a say, and a busy shard cannot push out a quiet one's history.
  *
- * <p>Of the files whose end is not saved yet, only one is chosen at a time. Full disks hold different parts of those, so each
- * node would choose others, and all their choices would go. With the room that the first leaves, their sizes become the same.
+ * <p>Of the files whose end is not saved yet, only one is chosen at a time. Their {@link UnsavedSizes} may be too low, and
+ * become exact with the room that the first leaves.
  */
 final class SizeLimit {
     /** One shard's retained files. Those that end after {@code savedThrough} are not whole on the disk. */
     record Retained(List<StoredFile> endedFiles, long openFileBytes, long savedThrough) {
-        static Retained of(History history) {
+        static Retained of(History history, LongUnaryOperator unsavedBytes) {
             return new Retained(
-                    history.endedFiles(),
-                    history.openFileBytes(),
+                    history.endedFiles(unsavedBytes),
+                    unsavedBytes.applyAsLong(history.latest().openStart()),
                     history.durable().openStart());
         }
     }

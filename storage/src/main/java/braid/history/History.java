@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,10 +143,15 @@ public final class History {
 
     /** Returns the retained files that have ended, oldest first. Soon after start-up, some do not show their end yet. */
     public List<StoredFile> endedFiles() {
+        return endedFiles(this::fileBytes);
+    }
+
+    /** The same, where a file whose end is not saved yet has the size that is given for its start. */
+    public List<StoredFile> endedFiles(LongUnaryOperator unsavedBytes) {
         List<StoredFile> files = new ArrayList<>(inventory.retained(trimmedThrough(), durable.openStart()));
         // On a full disk, trimming these may be the only way on. One that is trimmed already must not push out another.
         long trimmed = Math.max(latest.trimmedThrough(), foreseenTrim);
-        files.addAll(sealer.filesEnding(start -> start < trimmed ? 0 : inventory.bytesOf(start)));
+        files.addAll(sealer.filesEnding(start -> start < trimmed ? 0 : unsavedBytes.applyAsLong(start)));
         return files;
     }
 
@@ -156,6 +162,11 @@ public final class History {
     /** Returns the size of the file that takes the next window. */
     public long openFileBytes() {
         return inventory.bytesOf(latest.openStart());
+    }
+
+    /** Returns what this disk has of the file with a start. */
+    public long fileBytes(long start) {
+        return inventory.bytesOf(start);
     }
 
     public long bytesStored() {

@@ -136,13 +136,14 @@ class FreeingRoomTest extends Story {
         }
     }
 
-    @ExpectedToFail
-    void aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest() {
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "2, true"})
+    void aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest(int firstToFill, boolean oneIsDown) {
         start(new Plan(3, 2, Policy.DEFAULT, LONG_FILES), 20, 1);
         for (int i = 0; i < 420; i++) {
             if (i == 380) {
                 pass(1);
-                node(2).host.disk().fill(0);
+                node(firstToFill).host.disk().fill(0);
             }
             writer.write(orders, keyIn(i < 200 ? 0 : 1), world.noise(1_000));
             world.runUntil(writer::isDone);
@@ -155,11 +156,12 @@ class FreeingRoomTest extends Story {
 
         var admin = cluster.operator.admin();
         world.await(admin.previewSettings(null, limit, null).thenCompose(admin::changeSettings));
+        if (oneIsDown) {
+            node(1).host.crash();
+        }
         pass(30);
 
-        assertThat(historyFilesOf(node(0)).stream().filter(files::contains))
-                .as(ExpectedToFail.SYMPTOM)
-                .hasSize(1);
+        assertThat(historyFilesOf(node(0)).stream().filter(files::contains)).hasSize(1);
     }
 
     @Test

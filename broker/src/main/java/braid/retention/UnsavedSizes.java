@@ -1,0 +1,117 @@
+package braid.retention;
+
+import braid.history.History;
+import braid.history.StoredFile;
+import braid.link.Futures;
+import braid.model.ClusterSettings;
+import braid.peer.NodeContext;
+import braid.retention.RetentionProtocol.FileSize;
+import braid.retention.RetentionProtocol.ReadFileSize;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sizes by which a full node counts the files that it has no room to finish: the most that any replica has of each.
+ * Full disks hold different parts of them. By its own parts each node would choose another file to drop, and all of those would go.
+ */
+final class UnsavedSizes {
+    /** A silent replica must not keep a disk full. */
+    private static final long PATIENCE_MICROS = 900_000;
+
+    /** Nor must a shard that cannot end its file. After so many rounds, only the sizes of ended files are taken from others. */
+    private static final int ROUNDS_TO_END_A_FILE = 10;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private boolean areNeeded;
+    private boolean isAsking;
+    private long rounds;
+    private @Nullable ClusterSettings lastSettings;
+
+    /** Null unless the others have been asked since the disk filled. */
+    private @Nullable Map<ReadFileSize, Long> elsewhere;
+
+    UnsavedSizes(NodeContext context, Shards shards) {
+        this.context = context;
+        this.shards = shards;
+        context.dispatcher().serve(ReadFileSize.class, (link, file) -> CompletableFuture.completedFuture(sizeOf(file)));
+    }
+
+    void round(ClusterSettings settings) {
+        areNeeded = settings.limitsSize()
+                && (shards.replicas().isDiskFull() || shards.storage().isWaitingForRoom());
+        rounds = areNeeded && settings.equals(lastSettings) ? rounds + 1 : 0;
+        lastSettings = settings;
+        if (!areNeeded) {
+            elsewhere = null;
+        } else if (!isAsking) {
+            ask();
+        }
+    }
+
+    /** Returns whether it is too early to choose a file. */
+    boolean areAwaited() {
+        return areNeeded && elsewhere == null;
+    }
+
+    long bytesOf(Shard shard, long start) {
+        long most = elsewhere == null ? 0 : elsewhere.getOrDefault(new ReadFileSize(shard.id(), start), 0L);
+        return Math.max(most, shard.logs().history().fileBytes(start));
+    }
+
+    private void ask() {
+        isAsking = true;
+        Map<ReadFileSize, Long> most = new HashMap<>();
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (Shard shard : shards.all()) {
+            for (ReadFileSize file : unsavedFilesOf(shard)) {
+                for (int node : shard.replica().members().all()) {
+                    answers.add(context.peers()
+                            .call(node, file)
+                            .thenAccept(size -> most.merge(file, counted(size), Math::max)));
+                }
+            }
+        }
+        CompletableFuture<Boolean> ended = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .handle((done, unanswered) -> true);
+        Futures.whenDone(
+                context.loop(),
+                Futures.within(context.loop(), PATIENCE_MICROS, ended, false),
+                inTime -> {
+                    isAsking = false;
+                    elsewhere = most;
+                },
+                context.loop()::fail);
+    }
+
+    private long counted(FileSize size) {
+        return size.isEnded() || rounds < ROUNDS_TO_END_A_FILE ? size.bytes() : 0;
+    }
+
+    private FileSize sizeOf(ReadFileSize file) {
+        Shard shard = shards.get(file.shard());
+        if (shard == null) {
+            return new FileSize(0, false);
+        }
+        History history = shard.logs().history();
+        return new FileSize(
+                history.fileBytes(file.start()), file.start() < history.latest().openStart());
+    }
+
+    private static List<ReadFileSize> unsavedFilesOf(Shard shard) {
+        History history = shard.logs().history();
+        return Stream.concat(
+                        history.endedFiles().stream().map(StoredFile::start),
+                        Stream.of(history.latest().openStart()))
+                .filter(start -> start >= history.durable().openStart())
+                .map(start -> new ReadFileSize(shard.id(), start))
+                .toList();
+    }
+}
