@@ -11,3 +11,5 @@
 **Cost.** In an outage, a consumer no longer gets the records that its node had read ahead.
 
 **Tests.** `KafkaWatermarksTest.consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer`, which was expected to fail.
+
+**Open.** An idle partition may cause no reads, so its log start only counts trimmed changes. That is too low while one shard keeps a change older than another's trimmed one. `KafkaWatermarksTest.soDoesThatOfAnIdlePartitionOfSeveralShards` is expected to fail.

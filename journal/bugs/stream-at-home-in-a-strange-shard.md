@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Test.** `FeedTest.aStreamThatHasPartitionsIsAtHomeWithOneOfThem` failed without the fix. The tester's script passed once.
+For a stream that gave its partitions away, `KnownIssuesTest.aStreamNeedsNoHomeShardThatHoldsNoneOfItsPartitions` is expected to fail.

@@ -3,6 +3,8 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaProtocol.ClaimOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.SimCluster.Plan;
 import braid.topic.TopicProtocol.ReadEnds;
 import java.time.Duration;
@@ -107,6 +109,28 @@ final class KafkaWatermarksTest extends Story {
         PartitionData answer = fetch().get(0);
         assertThat(answer.logStartOffset()).isEqualTo(7);
         assertThat(answer.highWatermark()).isEqualTo(8);
+    }
+
+    @ExpectedToFail
+    void soDoesThatOfAnIdlePartitionOfSeveralShards() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(640)), SMALL), 20, 1);
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        for (int second = 0; second < 120; second++) {
+            writer.write(orders, keyIn(second % 2), world.noise(second % 2 * 2_000));
+            pass(1);
+        }
+
+        long[] end = {120};
+        for (long earliest = 0; earliest < end[0]; ) {
+            earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)))
+                    .beginning();
+            for (long until = world.nowMicros() + 12_000_000; world.nowMicros() < until; ) {
+                world.await(send(end));
+            }
+            long start = world.await(send(end)).get(0).logStartOffset();
+            assertThat(start).isNotNegative();
+            assertThat(start).as(ExpectedToFail.SYMPTOM).isGreaterThanOrEqualTo(earliest);
+        }
     }
 
     /** Java's client skips an end of -1 and refuses an answer that lacks a partition. librdkafka does the opposite. */

@@ -3,7 +3,9 @@ package braid.simulation;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.GroupOptions;
 import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;
@@ -142,6 +144,45 @@ class KnownIssuesTest extends Story {
         assertThat(flood.stream().filter(CompletableFuture::isDone).count())
                 .as(SYMPTOM)
                 .isLessThan(8);
+    }
+
+    @ExpectedToFail
+    void aStreamNeedsNoHomeShardThatHoldsNoneOfItsPartitions() {
+        start(6, 2, 2, 2);
+        String given = keyOfStream(1);
+        String taken = keyOfStream(0);
+        assertThat(given).isEqualTo(keyIn(1));
+        world.await(move(taken, 1));
+        world.await(move(given, 0));
+        SimReader reader = reader(1).open();
+        save(taken);
+        awaitCaughtUp(reader);
+        List.of(leaderOf(1), followerOf(1)).forEach(node -> node.host.crash());
+        pass(3);
+
+        var write = save(taken);
+        pass(20);
+
+        assertThat(reader.changes).as(SYMPTOM).contains(write);
+    }
+
+    @ExpectedToFail
+    void aWorkerThatStopsPollingLosesItsStreams() {
+        start(3, 2, 20, 1);
+        var options = GroupOptions.of("team", "changes").startingAt(Start.earliest());
+        var stuck = world.await(cluster.client(cluster.newHost("stuck")).joinAsync(options));
+        save("before");
+        await(() -> stuck.poll() != null);
+        var spare = world.await(cluster.operator.joinAsync(options));
+        save("after");
+
+        boolean tookOver = false;
+        for (int second = 0; second < 600 && !tookOver; second++) {
+            pass(1);
+            tookOver = spare.poll() != null;
+        }
+
+        assertThat(tookOver).as(SYMPTOM).isTrue();
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {

@@ -203,6 +203,14 @@ class UnevenTrimsTest extends Story {
     }
 
     @ExpectedToFail
+    void aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept() {
+        List<Write> quiet = floodOneShard();
+        assertThat(consume(changes, 0, EARLIEST_TIMESTAMP))
+                .as(ExpectedToFail.SYMPTOM)
+                .containsAll(quiet);
+    }
+
+    @ExpectedToFail
     void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes() {
         floodOneShard();
         Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
