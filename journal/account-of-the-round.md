@@ -12,12 +12,12 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 
 | | Fixed | In part | Open | Not reproduced | Shown to be unfixable | Not reached |
 | --- | --- | --- | --- | --- | --- | --- |
-| Scripts | 96 | 5 | 3 | 0 | 2 | 5 |
+| Scripts | 100 | 5 | 5 | 0 | 1 | 0 |
 | Seeds of 0.6.0 | 10 | 0 | 0 | 0 | 0 | 1 |
-| What the journal admitted | 9 | 8 | 0 | 0 | 5 | 53 |
-| What the manual admitted | 5 | 11 | 3 | 0 | 3 | 23 |
-| Checks that were eased | 4 | 2 | 1 | 0 | 0 | 14 |
-| Leads from the code | 16 | 7 | 0 | 2 | 0 | 3 |
+| What the journal admitted | 13 | 7 | 16 | 0 | 5 | 34 |
+| What the manual admitted | 8 | 12 | 7 | 0 | 4 | 14 |
+| Checks that were eased | 4 | 3 | 1 | 0 | 0 | 13 |
+| Leads from the code | 17 | 6 | 0 | 3 | 0 | 2 |
 | The work that CI refused | 4 | 2 | 0 | 1 | 0 | 0 |
 
 ## Scripts
@@ -69,13 +69,13 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | library/01 | fixed | [lag-behind-many-moves](bugs/lag-behind-many-moves.md) |
 | library/02 | fixed | [spare-worker-knew-one-node](bugs/spare-worker-knew-one-node.md) |
 | library/03 | fixed | [tail-waited-in-silence](bugs/tail-waited-in-silence.md) |
-| library/04 | in part | [used-number-was-saved-in-part](bugs/used-number-was-saved-in-part.md): only the message is mended. Listed. |
+| library/04 | fixed | [used-number-was-saved-in-part](bugs/used-number-was-saved-in-part.md), unless one writer's requests overlap |
 | library/05 | fixed | [own-cursors-skipped-new-streams](bugs/own-cursors-skipped-new-streams.md) |
 | library/06 | fixed | [one-reader-too-many-failed-the-writer](bugs/one-reader-too-many-failed-the-writer.md) |
 | limits/01 | fixed | [one-feed-filled-the-catalog](bugs/one-feed-filled-the-catalog.md) |
 | limits/02 | fixed | [wide-feed-filled-the-heap](bugs/wide-feed-filled-the-heap.md) |
 | operator/01 | fixed | [announcement-admitted-a-newer-folder](bugs/announcement-admitted-a-newer-folder.md) |
-| operator/02 | in part | [announcement-renumbered-sound-shards](bugs/announcement-renumbered-sound-shards.md). Listed. |
+| operator/02 | fixed | [announcement-renumbered-sound-shards](bugs/announcement-renumbered-sound-shards.md): the operator names the shards. |
 | operator/03, record/01, suspects/08 | fixed | [kafka-groups-notice-was-used-up](bugs/kafka-groups-notice-was-used-up.md). suspects/08 was replaced. |
 | operator/04 | fixed | [http-worker-dropped-a-lost-page](bugs/http-worker-dropped-a-lost-page.md) |
 | operator/05 | fixed | [rehearsal-wrote-to-the-live-cluster](bugs/rehearsal-wrote-to-the-live-cluster.md) |
@@ -91,14 +91,14 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | suspects/05 | fixed | [one-name-for-two-restores](bugs/one-name-for-two-restores.md) |
 | suspects/06 | fixed | [neighbour-replaced-a-refusal](bugs/neighbour-replaced-a-refusal.md) |
 | suspects/07 | fixed | [recovery-deleted-the-last-sound-files](bugs/recovery-deleted-the-last-sound-files.md) |
-| suspects/10 | shown to be unfixable | [unnamed-rollbacks](unnamed-rollbacks.md), while offsets stay dense. Listed. |
+| suspects/10 | open | [unnamed-rollbacks](unnamed-rollbacks.md): unfixable for a bare offset. For members one attempt failed, and leader epochs are untried. Listed. |
 | suspects/11 | fixed | [registers-shared-one-room](bugs/registers-shared-one-room.md) |
 | suspects/12 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
-| suspects/13 | not reached | Listed, with the case `no-trims-without-the-catalog` |
+| suspects/13 | open | [trimmed-by-stale-settings](bugs/trimmed-by-stale-settings.md) has a design that is not built. Listed. |
 | suspects/14 | fixed | [commit-beyond-the-end-stood](bugs/commit-beyond-the-end-stood.md) |
 | suspects/15 | fixed | [lost-table-trimmed-unasked](bugs/lost-table-trimmed-unasked.md) |
 | suspects/16 | fixed | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) |
-| suspects/17, suspects/18 | fixed | [failed-kafka-write-landed-late](bugs/failed-kafka-write-landed-late.md). A batch that is saved in part is listed. |
+| suspects/17, suspects/18 | fixed | [failed-kafka-write-landed-late](bugs/failed-kafka-write-landed-late.md), [late-parts](late-parts.md) |
 | suspects/20 | fixed | [light-writer-stopped-a-busy-table](bugs/light-writer-stopped-a-busy-table.md) |
 | upgrade/01 | fixed | [stored-fields-under-an-old-version](bugs/stored-fields-under-an-old-version.md), for folders that this release has written |
 | upgrade/02 | fixed | [kafka-group-expired-at-a-lag-of-zero](bugs/kafka-group-expired-at-a-lag-of-zero.md) |
@@ -106,8 +106,8 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | upgrade/04 | fixed | [empty-node-never-joined](bugs/empty-node-never-joined.md) |
 | upgrade/05 | fixed | [refusal-passed-for-silence](bugs/refusal-passed-for-silence.md) |
 | upgrade/07 | fixed | [offsets-again-after-going-back](bugs/offsets-again-after-going-back.md) |
-| upgrade/09 | not reached | [lookalikes](lookalikes.md) says what a fix would take. Listed. |
-| 050/clients/06, 050/clients/07 | in part | `StreamsTest`; [earliest-was-silent-about-size](bugs/earliest-was-silent-about-size.md). Sought groups are not told, which is listed. |
+| upgrade/09 | fixed | [salvage-replaced-newer-values](bugs/salvage-replaced-newer-values.md). `put` leaves the repeats out. The script counts printed lines, and so still fails. |
+| 050/clients/06, 050/clients/07 | in part | `StreamsTest`; [earliest-was-silent-about-size](bugs/earliest-was-silent-about-size.md). Kafka consumers are not told, which is listed. |
 
 ## Seeds of 0.6.0
 
@@ -127,7 +127,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 
 | Which | State | Backed by |
 | --- | --- | --- |
-| JN1, JN5 | shown to be unfixable | [unnamed-rollbacks](unnamed-rollbacks.md), which proves it for Kafka's skip. That is listed; the untold HTTP clients and the old retention are not. |
+| JN1, JN5 | shown to be unfixable | [unnamed-rollbacks](unnamed-rollbacks.md), but see suspects/10. Listed. |
 | JN2 | in part | [given-up-nodes-outran-the-news](bugs/given-up-nodes-outran-the-news.md). For the rest, see [lookalikes](lookalikes.md). Listed. |
 | JN4 | in part | [one-name-for-two-restores](bugs/one-name-for-two-restores.md), [newer-folder-spliced-its-log](bugs/newer-folder-spliced-its-log.md). Listed. |
 | JN9 | in part | [refusal-without-acks-took-later-writes](bugs/refusal-without-acks-took-later-writes.md). What a client's kernel drops is left. |
@@ -143,15 +143,25 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | JN31 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
 | JN33 | shown to be unfixable | [lookalikes](lookalikes.md) |
 | JN34 | fixed | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) |
-| JN35 | not reached | Listed, with the case `no-trims-without-the-catalog` |
-| JN37 | in part | [hung-history-files](bugs/hung-history-files.md). Nothing records a fix of the receipts. |
+| JN35 | open | As suspects/13 |
+| JN37 | in part | [hung-history-files](bugs/hung-history-files.md), [floods-at-once-ended-a-node](bugs/floods-at-once-ended-a-node.md). Small receipts squeeze the shares, and are never refused. |
 | JN38 | fixed | [burst-of-groups-passed-the-room](bugs/burst-of-groups-passed-the-room.md) |
 | JN43 | in part | [recut-batches](bugs/recut-batches.md). kafkajs still fails after 256 reused batches. |
 | JN44 | fixed | [given-start-lost-in-a-failover](bugs/given-start-lost-in-a-failover.md) |
-| JN54 | in part | [lag-behind-many-moves](bugs/lag-behind-many-moves.md). Nothing records a fix of the decoding. |
-| JN57, JN58 | not reached | Their symptoms are listed. |
-| JN6, JN7, JN13, JN18, JN19, JN22 | open | Listed, each with an expected failure |
-| JN3, JN8, JN12, JN20, JN21, JN23, JN24, JN25, JN29, JN30, JN32, JN36, JN39, JN40, JN41, JN42, JN45, JN46, JN47, JN48, JN49, JN50, JN51, JN52, JN53, JN55, JN56, JN59, JN60, JN61, JN62, JN63, JN64, JN65, JN66, JN67, JN68, JN69, JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Nothing |
+| JN54 | fixed | [lag-behind-many-moves](bugs/lag-behind-many-moves.md), [readers-kept-their-own-layouts](bugs/readers-kept-their-own-layouts.md) |
+| JN57 | open | [The third session](third-fixes-after-060.md#the-audit) |
+| JN58 | not reached | Their symptoms are listed. |
+| JN18 | fixed | [lost-cursor-resumed-after-many-terms](bugs/lost-cursor-resumed-after-many-terms.md) |
+| JN22 | fixed | [busy-consumers-end-is-old](bugs/busy-consumers-end-is-old.md) |
+| JN6, JN7, JN13, JN19 | open | Listed, each with an expected failure |
+| JN3 | open | [newer-changes-before-the-error](bugs/newer-changes-before-the-error.md) argues that no fix exists. Listed. |
+| JN8 | open | [backfill-changed-places](bugs/backfill-changed-places.md). Reproduced and listed. |
+| JN12 | open | Apache Kafka skips too. Listed. |
+| JN21 | open | [refusal-lost-before-a-new-epoch](bugs/refusal-lost-before-a-new-epoch.md). Listed. |
+| JN32, JN39, JN40, JN51, JN52 | open | [needless-outages-left](bugs/needless-outages-left.md). Reproduced and listed, with no attempt. |
+| JN36 | open | [stuck-table-stalls-kafka-writes](bugs/stuck-table-stalls-kafka-writes.md). Argued only, and listed. |
+| JN69 | fixed | `FloodsTest`, `WideGroupsStartTest` |
+| JN20, JN23, JN24, JN25, JN29, JN30, JN41, JN42, JN45, JN46, JN47, JN48, JN49, JN50, JN53, JN55, JN56, JN59, JN60, JN61, JN62, JN63, JN64, JN65, JN66, JN67, JN68, JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Nothing |
 
 ## What the manual admitted
 
@@ -160,7 +170,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC1 | shown to be unfixable | [unnamed-rollbacks](unnamed-rollbacks.md), [rights-that-end](rights-that-end.md). The skip and the tokens are listed. |
 | DC2 | open | [kafka-go-skips-without-a-group](bugs/kafka-go-skips-without-a-group.md). Listed. |
 | DC5 | in part | As JN10 |
-| DC6 | in part | [javascript-rounds-high-offsets](bugs/javascript-rounds-high-offsets.md). Listed. |
+| DC6 | fixed | [javascript-rounds-high-offsets](bugs/javascript-rounds-high-offsets.md), with a simulated test only |
 | DC8 | shown to be unfixable | [lookalikes](lookalikes.md). Its acknowledged writes are listed. |
 | DC9 | fixed | [lost-table-trimmed-unasked](bugs/lost-table-trimmed-unasked.md). The promise is restored. |
 | DC10 | fixed | The sentence was stale, and is gone: `StoppedGroupsTest.aReaderThatIsNoWorkerCrashedBeforeItsCommit`. |
@@ -171,18 +181,25 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC17 | in part | [removed-host-kept-its-power](bugs/removed-host-kept-its-power.md). A shared certificate never ends. |
 | DC18 | fixed | [kafka-group-open-to-its-owners-tokens](bugs/kafka-group-open-to-its-owners-tokens.md) |
 | DC21 | in part | [copy-misplaced-an-empty-snapshot](bugs/copy-misplaced-an-empty-snapshot.md), for the clock only |
-| DC22 | not reached | [lookalikes](lookalikes.md) |
+| DC22 | fixed | [salvage-replaced-newer-values](bugs/salvage-replaced-newer-values.md) |
 | DC23 | fixed | [fixes-after-060](fixes-after-060.md): the node advises a salvage first. |
 | DC24 | shown to be unfixable | [lookalikes](lookalikes.md) |
 | DC25 | in part | [compaction-accepted-by-name](bugs/compaction-accepted-by-name.md). Its effect on a mirror is listed. |
-| DC27 | not reached | The promise is restored, and `Scrub` is unchanged. |
-| DC28 | open | [old-watermark-in-an-outage](bugs/old-watermark-in-an-outage.md), which is listed. The log start and the null `sequence` were not reached. |
+| DC27 | fixed | [scrub-fell-behind](bugs/scrub-fell-behind.md) |
+| DC28 | in part | [old-watermark-in-an-outage](bugs/old-watermark-in-an-outage.md), [late-retry-lacks-sequence-numbers](bugs/late-retry-lacks-sequence-numbers.md) |
 | DC30 | in part | [given-start-lost-in-a-failover](bugs/given-start-lost-in-a-failover.md). A rejoin or a namesake can still stop a member. |
 | DC33 | in part | As JN43. Forgotten producers still get errors. |
 | DC36 | in part | [resize-blocked-a-full-group](bugs/resize-blocked-a-full-group.md). The limits of a shard and of the heap still end workers. |
-| DC42 | in part | [worker-with-room-starved-streams](bugs/worker-with-room-starved-streams.md). The promise is restored, and a page that is full at once still breaks it. |
+| DC42 | in part | [page-hid-a-streams-error](bugs/page-hid-a-streams-error.md). Shards slower than 130 ms are listed. |
 | DC34 | not reached | It has grown: [agreeing-survivors-told-nobody](bugs/agreeing-survivors-told-nobody.md). |
-| DC3, DC4, DC7, DC14, DC16, DC19, DC20, DC26, DC29, DC31, DC32, DC35, DC37, DC38, DC39, DC40, DC41, DC43, DC44, DC45 | not reached | Nothing |
+| DC3 | open | No bounded guard is exact. One in the shards is not built. Listed. |
+| DC4 | open | As JN8 |
+| DC31 | open | As JN36 |
+| DC45 | open | As JN32 |
+| DC14 | in part | [kept-record-changed-its-offset](bugs/kept-record-changed-its-offset.md). A restarted survivor is listed. |
+| DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). Nodes that cannot hear each other are listed. |
+| DC41 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
+| DC7, DC16, DC19, DC20, DC29, DC32, DC35, DC37, DC38, DC39, DC40, DC43, DC44 | not reached | Nothing |
 
 ## Checks that were eased
 
@@ -196,19 +213,20 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | EA11 | fixed | [java-producer-failed-too-many-batches](bugs/java-producer-failed-too-many-batches.md) |
 | EA12 | in part | `WorkersErrorsTest.theFirstPageWithRoomHasTheExpiryOfAStreamThatIsSlower`. See DC42. |
 | EA14 | fixed | [lost-group-was-called-new](bugs/lost-group-was-called-new.md) |
-| EA3, EA4, EA5, EA6, EA8, EA13, EA15, EA16, EA17, EA18, EA19, EA20, EA21 | not reached | Nothing |
+| EA8 | in part | Strict for Kafka groups and teams with their own cursors, but not tried against a planted fault. The library's team keeps its excuse. |
+| EA3, EA4, EA5, EA6, EA13, EA15, EA16, EA17, EA18, EA19, EA20, EA21 | not reached | Nothing |
 
 ## Leads from the code
 
 | Which | State | Backed by |
 | --- | --- | --- |
 | CD1, CD3, CD9 | fixed | [odd-checkpoint-stopped-nodes](bugs/odd-checkpoint-stopped-nodes.md), [raft-bug-swallowed-by-a-request](bugs/raft-bug-swallowed-by-a-request.md) |
-| CD2 | not reached | [raft-bug-swallowed-by-a-request](bugs/raft-bug-swallowed-by-a-request.md): setting a replica aside was not tried. |
+| CD2 | not reproduced | The fuzz test of stored values found nothing. Setting a replica aside was not tried. |
 | CD4 | in part | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md), for a restore's record only |
 | CD5 | in part | [kafka-groups-notice-was-used-up](bugs/kafka-groups-notice-was-used-up.md) removed Kafka's own rule. |
 | CD6 | in part | [failed-kafka-write-landed-late](bugs/failed-kafka-write-landed-late.md): one way into the log |
-| CD7 | in part | [registers-shared-one-room](bugs/registers-shared-one-room.md). That the heap's shares have no sum is listed. |
-| CD8 | in part | [fixes-after-060](fixes-after-060.md). Handlers still get no deadline. |
+| CD7 | fixed | [registers-shared-one-room](bugs/registers-shared-one-room.md), [floods-at-once-ended-a-node](bugs/floods-at-once-ended-a-node.md). The margin on the smallest heap is thin. |
+| CD8 | in part | [slow-counts-outlasted-their-request](bugs/slow-counts-outlasted-their-request.md). Handlers still get no general deadline. |
 | CD10 | fixed | [registers-shared-one-room](bugs/registers-shared-one-room.md) |
 | CD11 | fixed | [waiting-page-kept-its-timers](bugs/waiting-page-kept-its-timers.md) |
 | CD12, CD22 | fixed | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) |

@@ -8,6 +8,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [accept-loss-gave-up-everything](accept-loss-gave-up-everything.md) | `accept-loss` promised to give up what follows the damage, and gave up everything |
+| [accept-tokens-file-misread](accept-tokens-file-misread.md) | A comment in the file of accepted tokens revived a revoked one |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [added-node-returns-with-lost-replicas](added-node-returns-with-lost-replicas.md) | A node added after the backup returned with its lost replicas |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
@@ -19,6 +20,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [anchor-deleted-other-files](anchor-deleted-other-files.md) | A node deleted any file named `anchor.*` |
 | [announcement-admitted-a-newer-folder](announcement-admitted-a-newer-folder.md) | An announced restore admitted a newer folder |
 | [announcement-renumbered-sound-shards](announcement-renumbered-sound-shards.md) | An announcement voided the offsets of sound shards, and its preview hid that |
+| [announcement-spared-two-rolled-back-disks](announcement-spared-two-rolled-back-disks.md) | An announcement spared a shard with two rolled-back disks |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
 | [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |
@@ -27,7 +29,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [burst-of-groups-passed-the-room](burst-of-groups-passed-the-room.md) | A burst of groups, or growth in small steps, passed the heap's room |
-| [busy-consumers-end-is-old](busy-consumers-end-is-old.md) | A busy Kafka consumer's end is up to a second old (open) |
+| [busy-consumers-end-is-old](busy-consumers-end-is-old.md) | A busy Kafka consumer's end was up to a second old |
 | [busy-partition-starved-a-fetch](busy-partition-starved-a-fetch.md) | One live partition starved a Kafka consumer's others |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
@@ -52,6 +54,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
 | [connections-took-all-files](connections-took-all-files.md) | Idle connections used up the open files |
 | [coordinator-for-a-suspended-token](coordinator-for-a-suspended-token.md) | A librdkafka group that started while tokens were suspended stood still afterwards |
+| [coordinator-missed-a-write](coordinator-missed-a-write.md) | After a handover was called off, a group's commit could be undone |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-committed-ahead-of-its-file](copy-committed-ahead-of-its-file.md) | The Debezium copy lost events at a Ctrl-C, and revived rows in a replay |
@@ -103,6 +106,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [ended-mergers-kept-their-credit](ended-mergers-kept-their-credit.md) | After some short reads, a node's later readers were slow until it restarted |
 | [epochs-fell-across-a-drop](epochs-fell-across-a-drop.md) | Epochs fell across a drop, once the group had had a minimum |
 | [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
+| [expiry-alarm-returned-after-a-restart](expiry-alarm-returned-after-a-restart.md) | The alarm of a raised size limit returned after a restart |
 | [failed-kafka-write-landed-late](failed-kafka-write-landed-late.md) | A failed or dead Kafka producer's write landed over a newer value |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
@@ -110,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [faults-of-the-clock-lag](faults-of-the-clock-lag.md) | A returning node's clock lag was lost, kept too long, missed, or counted needlessly |
 | [fenced-worker-passed-a-loss](fenced-worker-passed-a-loss.md) | A fenced HTTP worker was not told that its page was lost |
 | [fenced-workers-commit-succeeded](fenced-workers-commit-succeeded.md) | A fenced worker's commit succeeded, and saved nothing |
+| [fetch-waited-for-its-own-answer](fetch-waited-for-its-own-answer.md) | A Kafka fetch was held 8 s for partitions that waited for its answer |
 | [fetched-part-saved-twice](fetched-part-saved-twice.md) | A part that a leader had fetched from an intake was saved twice |
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [final-error-was-answered-as-an-offset](final-error-was-answered-as-an-offset.md) | A final error in OffsetFetch was answered as offset 0, or as no offset |
@@ -121,6 +126,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [flood-kept-a-voter-absent](flood-kept-a-voter-absent.md) | A voter that returned in a flood stayed absent |
 | [flood-kept-out-its-cure](flood-kept-out-its-cure.md) | A flood kept out a revocation, a lower retention, a seek and a drop |
 | [flood-without-acks-lost-records](flood-without-acks-lost-records.md) | A flood of Kafka producers with acks=0 lost records when they exited |
+| [floods-at-once-ended-a-node](floods-at-once-ended-a-node.md) | Several floods at once ended a small node |
 | [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
 | [force-gives-up-a-stalled-survivor](force-gives-up-a-stalled-survivor.md) | `--force` without a preview gives up a survivor that stalls |
@@ -144,10 +150,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
 | [group-started-behind-kept-records](group-started-behind-kept-records.md) | Under a limit of size, a new Kafka group was started behind kept records |
+| [group-went-back-and-skipped](group-went-back-and-skipped.md) | A group whose record went back skipped changes, with no error |
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
 | [groups-of-a-lost-feed-were-swept](groups-of-a-lost-feed-were-swept.md) | The groups of a feed that the catalog had lost were deleted, and then skipped |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
+| [grown-cluster-refused-three-founders](grown-cluster-refused-three-founders.md) | A grown cluster refused three founders |
 | [growth-taken-for-a-recovery](growth-taken-for-a-recovery.md) | A restart while one node grew to two recorded a forced recovery |
 | [guarded-commit-hung-in-an-outage](guarded-commit-hung-in-an-outage.md) | A guarded consumer could not commit in an outage |
 | [half-closed-read-was-cut](half-closed-read-was-cut.md) | A half-closed HTTP read was cut once its socket was full |
@@ -169,11 +177,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [idle-founder-stopped-the-restore](idle-founder-stopped-the-restore.md) | A founder without replicas that missed an announcement stopped the others |
 | [idle-kafka-partitions-were-polled](idle-kafka-partitions-were-polled.md) | An idle Kafka consumer polled each of its partitions |
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
+| [idle-time-put-off-a-trim](idle-time-put-off-a-trim.md) | A kill after the first write in a long time kept it for the idle time too |
 | [idle-topic-was-read](idle-topic-was-read.md) | A Kafka consumer of an idle topic caused reads |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [intake-kept-trimmed-values](intake-kept-trimmed-values.md) | An intake's journal kept values that a size limit had trimmed |
 | [intake-missed-its-own-round](intake-missed-its-own-round.md) | After a handover was called off, an intake missed its own last round |
 | [java-producer-failed-too-many-batches](java-producer-failed-too-many-batches.md) | After a forced recovery, a busy Java producer failed more batches than the manual says |
-| [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 (open for node-rdkafka) |
+| [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 |
 | [journal-took-stray-files](journal-took-stray-files.md) | The journal destroyed an operator's files |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
@@ -189,8 +199,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
+| [kept-record-changed-its-offset](kept-record-changed-its-offset.md) | A record that a recovery kept got a higher offset than its acknowledgement named (fixed in part) |
 | [kept-write-changed-its-number](kept-write-changed-its-number.md) | A write that a recovery kept had another sequence number, and its writer was not told |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
+| [keyless-records-waited-for-an-intake](keyless-records-waited-for-an-intake.md) | Records without a key waited for another producer's intake |
 | [lag-behind-many-moves](lag-behind-many-moves.md) | Counting an old group's lag exhausted the heap |
 | [lag-of-a-prefix-feed-caused-elections](lag-of-a-prefix-feed-caused-elections.md) | `group show` on a feed of many prefixes and streams caused elections |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
@@ -207,6 +219,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [late-http-order](late-http-order.md) | A late HTTP request dropped a feed that had been made anew |
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
 | [late-refusal-hit-another-offset](late-refusal-hit-another-offset.md) | A late refusal of one Kafka offset was given to another |
+| [late-retry-lacks-sequence-numbers](late-retry-lacks-sequence-numbers.md) | A wide HTTP write's late retry gets a null `sequence` |
 | [latecomers-to-a-restore](latecomers-to-a-restore.md) | Latecomers to a restore |
 | [later-catalog-discarded](later-catalog-discarded.md) | A catalog that went on after its recovery was discarded, and a table with it |
 | [lean-credit-had-no-sum](lean-credit-had-no-sum.md) | Slow readers of many streams exhausted a heap |
@@ -242,15 +255,18 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [mirror-dies-on-a-key-in-two-partitions](mirror-dies-on-a-key-in-two-partitions.md) | MirrorMaker dies on a key that lies in two partitions |
 | [mirror-saved-its-token](mirror-saved-its-token.md) | A MirrorMaker saved its token in clear |
 | [mirror-stalled-with-only-warnings](mirror-stalled-with-only-warnings.md) | MirrorMaker stalled and said that it was running |
+| [mirrors-source-lost-its-first-batch](mirrors-source-lost-its-first-batch.md) | A mirror's test waited for records that its source had never saved |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [move-decided-twice](move-decided-twice.md) | A move was decided twice, and a group skipped changes |
 | [move-outlived-its-fence](move-outlived-its-fence.md) | A move was committed although a forced recovery had lost its fence |
 | [move-rested-at-four-voters](move-rested-at-four-voters.md) | A move rested at four voters, and survived neither a zone's loss nor a death and a restart |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
+| [moved-to-a-node-awaiting-consent](moved-to-a-node-awaiting-consent.md) | Shards were moved to a node that had stopped for consent |
 | [moves-were-not-watched](moves-were-not-watched.md) | A drain or a rebuild waited for ever for one bad link or one hung disk |
 | [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
+| [needless-outages-left](needless-outages-left.md) | Six small bugs that were reproduced and listed (open) |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [neighbour-replaced-a-refusal](neighbour-replaced-a-refusal.md) | A neighbour's wrong offset replaced the refusal of a seek beyond the end |
 | [new-copy-kept-a-dropped-tables-rows](new-copy-kept-a-dropped-tables-rows.md) | A new Debezium copy kept the rows of a dropped table |
@@ -263,6 +279,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
 | [newer-changes-before-the-error](newer-changes-before-the-error.md) | A reader of lost changes got newer ones before `CURSOR_UNSAFE` |
+| [newer-folder-among-backups](newer-folder-among-backups.md) | A newer folder that was named with a restore's backups brought back what the restore gave up |
 | [newer-folder-kept-a-lost-catalog](newer-folder-kept-a-lost-catalog.md) | A node that missed a restore kept facts of the lost catalog |
 | [newer-folder-spliced-its-log](newer-folder-spliced-its-log.md) | A newer folder under a restore's name spliced its log into the present one |
 | [newer-kafka-records-before-the-error](newer-kafka-records-before-the-error.md) | After a loss, a Kafka consumer got newer records before its error |
@@ -276,7 +293,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
 | [old-sarama-never-committed](old-sarama-never-committed.md) | A default group of sarama 1.22 never committed |
 | [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 made nodes delete writes |
-| [old-watermark-in-an-outage](old-watermark-in-an-outage.md) | A Kafka consumer that is behind gets an old end in an outage (open) |
+| [old-watermark-in-an-outage](old-watermark-in-an-outage.md) | A Kafka consumer that is behind got an old end in an outage |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [one-feed-filled-the-catalog](one-feed-filled-the-catalog.md) | One feed took the catalog's reserve |
 | [one-name-for-backups-of-two-histories](one-name-for-backups-of-two-histories.md) | A new name joined backups of two histories |
@@ -300,10 +317,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [pause-dropped-writes-without-acks](pause-dropped-writes-without-acks.md) | A node that stood still for 2 s dropped what producers with acks=0 had sent meanwhile |
 | [paused-added-node-never-rejoins](paused-added-node-never-rejoins.md) | An added node that was paused through a restore did not join again |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
+| [paused-only-voter-committed](paused-only-voter-committed.md) | A paused only voter acknowledged writes after it was given up |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [plain-producer-stalled-beside-a-dead-shard](plain-producer-stalled-beside-a-dead-shard.md) | One record for a shard without a majority held up all of a plain producer's answers |
+| [polls-used-up-full-disks](polls-used-up-full-disks.md) | On full disks, polls stopped all reads |
 | [port-probe-met-itself](port-probe-met-itself.md) | A free port was "in use" by its own probe |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
+| [power-cut-hid-damage](power-cut-hid-damage.md) | After a power cut, recent damage passed for a torn write (partly open) |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
 | [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
 | [preview-vouched-for-ended-era](preview-vouched-for-ended-era.md) | A preview ruled out a loss by two logs that had been left out |
@@ -317,6 +337,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [raw-clock-ended-files-and-counted](raw-clock-ended-files-and-counted.md) | One wrong clock flooded history, and falsified a preview, a rebalance and lag |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
+| [readers-kept-their-own-layouts](readers-kept-their-own-layouts.md) | Readers that opened between moves ended a node |
 | [readers-of-a-flood-expired](readers-of-a-flood-expired.md) | Readers of a flood fell behind until they expired |
 | [reads-walked-idle-partitions](reads-walked-idle-partitions.md) | Reads and counts walked through the idle partitions of other streams |
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
@@ -338,6 +359,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rehearsal-wrote-to-the-live-cluster](rehearsal-wrote-to-the-live-cluster.md) | Writes to a rehearsed restore were saved in the live cluster |
 | [rejoined-group-read-on-before-its-error](rejoined-group-read-on-before-its-error.md) | A Kafka consumer that restarted in an outage got newer records before its error |
 | [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
+| [removal-of-an-unsalvaged-node](removal-of-an-unsalvaged-node.md) | `node remove` said to delete the only copy of acknowledged writes |
 | [removed-host-kept-its-power](removed-host-kept-its-power.md) | A removed node's certificate kept a node's powers |
 | [repeat-stopped-a-node](repeat-stopped-a-node.md) | A given-up node stopped with nothing to salvage |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
@@ -357,9 +379,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [restore-is-not-noticed](restore-is-not-noticed.md) | After a restore, Kafka consumers, HTTP writers and old cursors went on unaware until one more command |
 | [restore-kept-an-unshared-tail](restore-kept-an-unshared-tail.md) | After a restore, a lost Kafka offset was accepted if the backup held uncommitted entries |
 | [restore-of-some-shards-passed-a-stream](restore-of-some-shards-passed-a-stream.md) | A restore of some shards did not stop a stream that had given them away |
+| [restore-revived-an-ended-certificate](restore-revived-an-ended-certificate.md) | A restore revived a removed host's certificate (partly open) |
 | [resumed-group-skipped-its-added-topic](resumed-group-skipped-its-added-topic.md) | A resumed Kafka group skipped in a topic that it had added after the backup |
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
-| [retrying-http-writer-starves](retrying-http-writer-starves.md) | An HTTP writer that retries can be refused again and again |
+| [retrying-http-writer-starves](retrying-http-writer-starves.md) | An HTTP writer that retried could be refused again and again |
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
 | [reused-name-was-not-dense](reused-name-was-not-dense.md) | A feed with a reused name seemed to hold 10^15 records |
@@ -369,14 +392,19 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [safe-to-stop-beside-a-lagging-copy](safe-to-stop-beside-a-lagging-copy.md) | A node was called safe to stop while another was gigabytes behind |
+| [safe-to-stop-from-an-old-catalog](safe-to-stop-from-an-old-catalog.md) | A cut-off node called a needed node safe to stop |
 | [safe-to-stop-with-followers-cut-apart](safe-to-stop-with-followers-cut-apart.md) | A leader was called safe to stop while its followers could not reach each other |
 | [salvage-printed-too-little](salvage-printed-too-little.md) | `node salvage` printed too little, and succeeded |
+| [salvage-replaced-newer-values](salvage-replaced-newer-values.md) | A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes |
+| [salvage-rule-lost-an-earlier-recovery](salvage-rule-lost-an-earlier-recovery.md) | The rule for a salvage lost the writes of an earlier recovery |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
+| [scrub-fell-behind](scrub-fell-behind.md) | On a busy disk the scrub fell behind |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-leap-broke-starts-by-time](second-leap-broke-starts-by-time.md) | A second short leap of all clocks broke starts by time |
 | [second-outage-hid-new-records](second-outage-hid-new-records.md) | A Kafka group skipped new records if their shard was down at its first join and again at a later one |
 | [second-preview-a-day-late](second-preview-a-day-late.md) | A second recovery's preview showed tomorrow |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
+| [second-saving-taken-for-the-first](second-saving-taken-for-the-first.md) | "A change has two times" was a fault of the checker |
 | [second-snapshot-missed-a-slow-commit](second-snapshot-missed-a-slow-commit.md) | A second snapshot missed a commit that waited for its standby |
 | [seek-hid-a-dropped-table](seek-hid-a-dropped-table.md) | After a new snapshot, a Debezium copy kept the rows of a dropped table |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
@@ -388,9 +416,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [shift-redated-saved-changes](shift-redated-saved-changes.md) | A shift redated the changes of shards that were out of reach |
 | [silent-neighbours-backdated-changes](silent-neighbours-backdated-changes.md) | Changes were dated before an outage if the neighbours fell silent just after the restart |
 | [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
+| [single-copies-raised-no-alert](single-copies-raised-no-alert.md) | Shards with one copy raised no alert |
 | [size-limit-left-disks-full](size-limit-left-disks-full.md) | A size limit did not free full disks whose history was in open files |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
+| [slow-counts-outlasted-their-request](slow-counts-outlasted-their-request.md) | A group could not be shown while its shards' history was busy |
+| [slow-disks-passed-the-lead-around](slow-disks-passed-the-lead-around.md) | When all disks were slow, leaders handed over without end |
 | [slow-producers-stopped-pipelining](slow-producers-stopped-pipelining.md) | A few slow Kafka producers made a healthy one wait for seconds |
+| [slow-readers-held-back-a-live-one](slow-readers-held-back-a-live-one.md) | Slow readers held back a live reader of large values |
 | [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
@@ -402,7 +434,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [start-by-age-drifted](start-by-age-drifted.md) | A start by age drifted while it waited out an outage |
 | [start-by-time-after-a-leap](start-by-time-after-a-leap.md) | A start by time passed over a change just after all clocks had leapt |
 | [start-by-time-was-not-closed](start-by-time-was-not-closed.md) | The cursor of a start by time or age skipped later changes |
-| [starved-node-opens-readers-slowly](starved-node-opens-readers-slowly.md) | A starved node with thousands of idle readers opens more slowly (open) |
+| [starved-node-opens-readers-slowly](starved-node-opens-readers-slowly.md) | A reader of many quiet streams took 6 s to start behind another |
+| [static-member-fenced-by-a-late-join](static-member-fenced-by-a-late-join.md) | A static Kafka member was fenced by its dead process's late join |
 | [static-member-fenced-by-its-old-self](static-member-fenced-by-its-old-self.md) | A static Kafka member was fenced by its own dead process |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
 | [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
@@ -410,6 +443,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stray-consent-deleted-writes](stray-consent-deleted-writes.md) | An `accept-recovery` that nobody had asked for deleted writes and tables |
+| [stream-at-home-in-a-strange-shard](stream-at-home-in-a-strange-shard.md) | A small table's stream stalled with a shard that never had any of it |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-table-lacked-expired-rows](streams-table-lacked-expired-rows.md) | A Kafka Streams table silently lacked expired rows |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
@@ -428,6 +462,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trim-in-a-leap-hid-expired-changes](trim-in-a-leap-hid-expired-changes.md) | After a long leap of all clocks, a start by time passed over expired changes in silence |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
+| [trims-stayed-a-round-behind](trims-stayed-a-round-behind.md) | Trims could stay a second behind for good |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
 | [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
 | [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
