@@ -15,7 +15,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | Scripts | 100 | 5 | 5 | 0 | 1 | 0 |
 | Seeds of 0.6.0 | 10 | 0 | 0 | 0 | 0 | 1 |
 | What the journal admitted | 13 | 7 | 16 | 0 | 5 | 34 |
-| What the manual admitted | 8 | 12 | 7 | 0 | 4 | 14 |
+| What the manual admitted | 8 | 13 | 8 | 0 | 4 | 12 |
 | Checks that were eased | 4 | 3 | 1 | 0 | 0 | 13 |
 | Leads from the code | 17 | 6 | 0 | 3 | 0 | 2 |
 | The work that CI refused | 4 | 2 | 0 | 1 | 0 | 0 |
@@ -198,8 +198,9 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC45 | open | As JN32 |
 | DC14 | in part | [kept-record-changed-its-offset](bugs/kept-record-changed-its-offset.md). A restarted survivor is listed. |
 | DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). Nodes that cannot hear each other are listed. |
+| DC32, DC37 | open | Reproduced and listed, with no attempt |
 | DC41 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
-| DC7, DC16, DC19, DC20, DC29, DC32, DC35, DC37, DC38, DC39, DC40, DC43, DC44 | not reached | Nothing |
+| DC7, DC16, DC19, DC20, DC29, DC35, DC38, DC39, DC40, DC43, DC44 | not reached | Nothing |
 
 ## Checks that were eased
 

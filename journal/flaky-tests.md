@@ -8,8 +8,8 @@ CI refused three stretches of work in a row. Each failure was seen too late, and
 | `KafkaSecurityTest` (CD23) | [A bug](bugs/revoked-consumer-got-a-false-cause.md) | Fixed in the product |
 | `MovedFolderTest` (CD22) | A bug: a restore's name could be used twice | Fixed in the product |
 | A port in use (CD26) | Seven tests closed a port and used it later | They reserve it, or hold it with a bound socket |
-| `DebeziumTest`'s hang (CD24) | Not traced. Two whole runs of 50 cases at a load of 50 to 70 did not hang. | Connect's stop and each statement have a limit |
-| `MemoryTest`'s EOF (CD25) | Not traced, and not seen again | Unchanged |
+| `DebeziumTest`'s hang (CD24) | Not traced. Two whole runs of 50 cases at a load of 50 to 70 did not hang. Nor did it in ten whole runs of CI since, most beside other work. | Connect's stop and each statement have a limit |
+| `MemoryTest`'s EOF (CD25) | Not traced. Five runs in a row passed at a load of 63 to 95. | Its floods again send all before they read |
 | `ManualTest` (RW7, CD27) | A slip in a page that was never released | It runs first, with the formatter and the architecture's test |
 
 Every test has ten minutes, in a thread of its own, and a failure prints its processes' logs and threads (`FailureReport`).

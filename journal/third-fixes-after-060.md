@@ -34,6 +34,8 @@ On the quiet host the servers' median is 7% higher. Tidewell uses the Java libra
 | The first fixes | 2 | One fixed. The wait for reserved keys stays, but no longer for records without a key. |
 | The next fixes | 3 | A regression that repeated records is fixed. Two long waits on narrow links are open. |
 
+A last tester had not reported when this was written. It had scripts for two suspicions: many small HTTP writers on 96 shards fill a small heap (JN37), and a repeated `put --outdated skip` leaves out the rest of an interrupted salvage.
+
 ## The audit
 
 All with `--seed 5109`, one scenario at a time. The machine was never idle.
@@ -42,7 +44,7 @@ All with `--seed 5109`, one scenario at a time. The machine was never idle.
 | --- | --- | --- |
 | Plain, 0b087ef9, nine cores of its own | `faults`, `cuts`, `absent`, `slow`, `retention`, `recovery`, `deposed`, `wholesale`, `blackout`, `restore` | `heavy` and `broad`: readers expired. `upgrade` hung, since the audit never ran `cluster init` on 0.6.0. That is mended. |
 | Plain, about ef685dc6, shared cores | `upgrade` from 0.6.0, `probes` | `slow`: 3.09 s under the narrow link. The node was marked after 2.2 s. |
-| `--secure --shards 30`, the same code, at a load of 50 to 90, without `heavy`, `broad` and `upgrade` | AUDIT3 | `cuts` and `retention` missed the second when healthy, and `slow` its 3 s. Not traced. In `cuts` only the Kafka readers were late. |
+| `--secure --shards 30`, the same code, at a load of 50 to 90, without `heavy`, `broad` and `upgrade` | `faults`, `absent`, `recovery`, `deposed`, `wholesale`, `blackout`, `restore`, `probes` | `cuts` and `retention` missed the second when healthy, and `slow` its 3 s. Not traced. In `cuts` only the Kafka readers were late. |
 
 **`broad`.** A log of each reader's lag showed the readers of the whole feed losing ground from the first second, before any fault, while Kafka's four streams kept up.
 The pace of history was not the limit: its rate was mostly at least twice what was used. Eight times the mergers' credit did not cure it, in one run beside CI. The window of 512 KiB on each hop is still a guess.
@@ -52,7 +54,7 @@ The pace of history was not the limit: its rate was mostly at least twice what w
 - The first CI failed three tests that fixes had outdated. [A second reader](changed-tests.md) found five tests or fault models eased, and repaired them. Nobody reviewed those repairs.
 - The mirror's failure of the second session has [a likely cause](bugs/mirrors-source-lost-its-first-batch.md) in its Apache Kafka source.
 - Fuzz seed 943823362 failed, since damage turned a `GetSummary` into an admin's announcement of a restore, which rightly suspended the token. The secured test already left that request out, and now also such a frame. No second reader saw that change or the mirror's.
-- SEEDS
+- 20,000 fresh seeds from 64000000 passed, each thousand on the newest code of its moment, and the last on c6915102.
 
 ## Fixes that are left to try
 

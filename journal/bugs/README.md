@@ -298,6 +298,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [one-feed-filled-the-catalog](one-feed-filled-the-catalog.md) | One feed took the catalog's reserve |
 | [one-name-for-backups-of-two-histories](one-name-for-backups-of-two-histories.md) | A new name joined backups of two histories |
 | [one-name-for-two-restores](one-name-for-two-restores.md) | Two restores under one name were one history |
+| [one-narrow-link-held-writes](one-narrow-link-held-writes.md) | Writes waited for one narrow link between two nodes |
 | [one-reader-too-many-failed-the-writer](one-reader-too-many-failed-the-writer.md) | One subscription too many failed a client's writes and other readers |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [only-checkpoint-took-its-shard](only-checkpoint-took-its-shard.md) | Damage to one checkpoint cost a single node a whole shard |
