@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 
 /**
  * A request's header.
@@ -14,7 +13,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
  */
 record Head(short key, short version, boolean isKnown, boolean isFlexible, int correlation, String clientId) {
     static Head read(ByteBuffer frame, boolean isKnown, boolean isFlexible) {
-        var data = new RequestHeaderData(new ByteBufferAccessor(frame), (short) (isFlexible ? 2 : 1));
+        var data = new RequestHeaderData(new RequestReader(frame), (short) (isFlexible ? 2 : 1));
         return new Head(
                 data.requestApiKey(),
                 isKnown ? data.requestApiVersion() : 0,

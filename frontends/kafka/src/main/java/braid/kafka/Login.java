@@ -59,7 +59,7 @@ final class Login {
             }
             return new SaslAuthenticateResponseData()
                     .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-                    .setErrorMessage(why.getMessage());
+                    .setErrorMessage(ReplyText.of(why));
         });
     }
 

@@ -67,7 +67,7 @@ final class MembershipRequests {
         boolean hasId = !request.memberId().isEmpty();
         String id = hasId
                 ? request.memberId()
-                : call.head().clientId() + "-" + new UUID(random.nextLong(), random.nextLong());
+                : ReplyText.shorten(call.head().clientId()) + "-" + new UUID(random.nextLong(), random.nextLong());
         if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
             // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
             call.connection().offeredMemberId = id;

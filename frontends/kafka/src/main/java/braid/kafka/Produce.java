@@ -283,7 +283,7 @@ final class Produce {
             call.caller().forgetTopic(topic);
         }
         answer.setErrorCode(KafkaErrors.ofWriting(why, call).code())
-                .setErrorMessage(why.getMessage())
+                .setErrorMessage(ReplyText.of(why))
                 .setBaseOffset(noOffset());
         String refused = "a write to " + topic + " was refused: " + why.getMessage();
         if (call.request().acks() == 0 && call.connection().errand.whyWithdrawn() == null) {

@@ -51,6 +51,11 @@ final class RequestReader extends ByteBufferAccessor {
         return super.readUnsignedVarint();
     }
 
+    @Override
+    public String readString(int length) {
+        return ReplyText.requireRepeatable(super.readString(length));
+    }
+
     private void countField() {
         if (++fields > MAX_FIELDS) {
             throw new BraidException(ErrorCode.TOO_LARGE, "A request may have " + MAX_FIELDS + " fields.");

@@ -91,8 +91,8 @@ final class TopicAdmin {
             Optional<String> refusal =
                     settings.refusalOf(topic.name(), setting.name(), setting.value(), call.isFromMirrorMaker());
             if (refusal.isPresent()) {
-                return completedFuture(
-                        result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(refusal.get()));
+                return completedFuture(result.setErrorCode(Errors.INVALID_CONFIG.code())
+                        .setErrorMessage(ReplyText.shorten(refusal.get())));
             }
         }
         if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
@@ -127,7 +127,7 @@ final class TopicAdmin {
     }
 
     private static CreatableTopicResult refusal(CreatableTopicResult result, BraidException why) {
-        return result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(why.getMessage());
+        return result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(ReplyText.of(why));
     }
 
     private static CompletableFuture<CreatableTopicResult> checkCreatable(Call<?> call, CreatableTopicResult result) {
@@ -159,7 +159,7 @@ final class TopicAdmin {
         return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
                         .thenApply(feed -> result.setConfigs(entriesOf(resource, settings))),
-                why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(why.getMessage()));
+                why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(ReplyText.of(why)));
     }
 
     /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */

@@ -31,6 +31,8 @@ import org.apache.kafka.common.requests.RequestUtils;
 final class Wire implements AutoCloseable {
     final Socket socket;
 
+    String clientId = "test";
+
     Wire(String address) throws IOException {
         Address frontend = Address.parse(address);
         socket = new Socket(frontend.host(), frontend.port());
@@ -110,7 +112,7 @@ final class Wire implements AutoCloseable {
     }
 
     RequestHeader send(ApiMessage request, int version) throws IOException {
-        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 7);
+        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, 7);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(4 + body.remaining())
