@@ -18,7 +18,7 @@ If a key has any other change, or retention hides some, it saves nothing until t
 
 **Cost.** Such a `put` needs the right to read, memory for the file's keys, and a file instead of a pipe. `--outdated save` needs neither right nor file, unless the logs share no term or the table was lost.
 
-**Tests.** The two new ones of `SalvageCommandTest`.
+**Tests.** The two new ones of `SalvageCommandTest`. Both fail if the comparison is left out. `upgrade/09` now checks the table: after a recovery by the real 0.3.0 the salvage printed 1,100 lines, `put` saved the 100 lost ones, and the table had each change once (1 run).
 
-**Left.** A write during the `put` is not seen, since Braid has no conditional write. A second `put` after one that failed midway takes the first one's changes for newer ones, and asks. Lines of `--all`, and lines sent by HTTP, are not compared.
-A write that was retried across the recovery counts as a newer change of its key, and one without a key is saved again. `upgrade/09` still reports its bug, since it counts the printed lines and not the saved ones.
+**Left.** A write during the `put` is not seen, since Braid has no conditional write. Lines of `--all` are not compared. This fix made [a repeated `put` lose changes](repeated-put-skipped-salvaged-changes.md).
+A write that was retried across the recovery counts as a newer change of its key, and one without a key is saved again.

@@ -37,10 +37,10 @@ public final class ChangeLines {
         this.in = in;
     }
 
-    /** Reads a text that is in memory. It may also be one change that is spread over several lines. */
+    /** Reads a text that is in memory. It may also be one change that is spread over several lines. Salvaged changes are refused. */
     public static List<ChangeInput> readAll(Bytes text, @Nullable String table, int most) throws IOException {
         if (isOneDocument(text)) {
-            return List.of(ChangeParser.parse(Json.text(text), table));
+            return List.of(unlessSalvaged(ChangeParser.parse(Json.text(text), table)));
         }
         ChangeLines lines =
                 new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()), table);
@@ -54,7 +54,7 @@ public final class ChangeLines {
                         "Send at most " + most + " changes at once, with " + ENCODED_BYTES
                                 + " bytes of keys, values and headers.");
             }
-            changes.add(change);
+            changes.add(unlessSalvaged(change));
         }
         return changes;
     }
@@ -82,6 +82,15 @@ public final class ChangeLines {
     public ChangeLines placedIn(Table target) {
         pinned = target.pinned() ? target : null;
         return this;
+    }
+
+    private static ChangeInput unlessSalvaged(ChangeInput change) {
+        if (change.salvaged() != null) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Save salvaged changes with 'braid put --file', which first compares them with the table.");
+        }
+        return change;
     }
 
     private boolean readLine() throws IOException {

@@ -2,20 +2,21 @@ package braid.json;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import java.util.Arrays;
 
 /**
  * Where a salvaged change was in the history that a recovery gave up. It is printed as text, since jq would round the numbers.
  *
  * @param keptThrough the stamp through which its shard is proven to be the same in both histories
+ * @param number how many lines the salvage printed before it
  */
-public record Salvaged(long keptThrough, long stamp) {
+public record Salvaged(long keptThrough, long stamp, long number) {
     static final String FIELD = "salvaged";
 
     static Salvaged parse(String text) {
-        int slash = text.indexOf('/');
+        String[] parts = Arrays.copyOf(text.split("/", 3), 3);
         try {
-            return new Salvaged(
-                    Long.parseLong(text.substring(0, Math.max(0, slash))), Long.parseLong(text.substring(slash + 1)));
+            return new Salvaged(Long.parseLong(parts[0]), Long.parseLong(parts[1]), Long.parseLong(parts[2]));
         } catch (NumberFormatException other) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Its \"" + FIELD + "\" is not as 'braid node salvage' printed it.");
@@ -24,6 +25,6 @@ public record Salvaged(long keptThrough, long stamp) {
 
     @Override
     public String toString() {
-        return keptThrough + "/" + stamp;
+        return keptThrough + "/" + stamp + "/" + number;
     }
 }

@@ -50,6 +50,15 @@ final class ChangeLinesTest {
     }
 
     @Test
+    void aRequestWithASalvagedChangeIsRefusedSinceNothingComparesIt() {
+        String line = "{\"key\": \"a\", \"value\": \"b\", \"salvaged\": \"1/2/0\"}\n";
+        for (String body : List.of(line, GOOD + line)) {
+            assertThatThrownBy(() -> ChangeLines.readAll(Bytes.utf8(body), null, 10))
+                    .hasMessageContaining("braid put --file");
+        }
+    }
+
+    @Test
     void oneChangeMaySpreadOverLines() throws IOException {
         assertThat(read("{\n  \"key\": \"a\",\n  \"value\": \"b\"\n}\n")).containsExactly(put("a", "b"));
     }

@@ -56,6 +56,13 @@ final class PutCommand extends WriteCommand {
             description = "What to do with salvaged changes whose keys have changed since. Default: refuse the file.")
     SalvageFilter.@Nullable Outdated outdated;
 
+    @Option(
+            names = "--resume",
+            paramLabel = "NUMBER",
+            description = "Finish an interrupted put of salvaged changes, which printed this number as it began.")
+    @Nullable
+    Long resume;
+
     @Override
     void run(BraidClient client) throws IOException {
         String source = file == null && value == null && STANDARD_INPUT.equals(key) ? key : file;
@@ -64,17 +71,17 @@ final class PutCommand extends WriteCommand {
         } else if (source == null || (file != null && key != null) || !headers.isEmpty()) {
             throw invalid("Give either a KEY and a VALUE, with any --header, or only --file. See 'braid put --help'.");
         } else if (source.equals(STANDARD_INPUT)) {
-            load(client, describe(client), terminal().in(), new SalvageFilter(outdated));
+            load(client, describe(client), terminal().in(), new SalvageFilter(outdated, resume));
         } else {
             Path path = Values.path(source);
             if (Files.isDirectory(path) || !Files.isReadable(path)) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
             }
             Table target = describe(client);
-            SalvageFilter filter = new SalvageFilter(outdated);
+            SalvageFilter filter = new SalvageFilter(outdated, resume);
             if (Files.isRegularFile(path)) {
                 check(path, target, filter);
-                filter.compare(client, table, patience());
+                filter.compare(client, table, patience(), terminal().err());
             }
             try (InputStream in = Files.newInputStream(path)) {
                 load(client, target, in, filter);
@@ -86,7 +93,7 @@ final class PutCommand extends WriteCommand {
         try (InputStream in = Files.newInputStream(path)) {
             ChangeLines lines = linesOf(in, target);
             for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
-                filter.note(change);
+                filter.note(change, target);
             }
         } catch (BraidException bad) {
             throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");

@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -122,9 +124,13 @@ final class SalvageCommand extends BraidCommand {
         ChangeWriter writer = new ChangeWriter(out);
         String known = name.startsWith(LeftOutFolder.UNNAMED) ? null : name;
         if (all) {
-            found.readAll(name, run -> print(writer, known, run, null));
+            found.readAll(name, run -> print(writer, known, run, i -> null));
         } else {
-            found.read(name, (run, keptThrough) -> print(writer, known, run, new Salvaged(keptThrough, run.stamp())));
+            AtomicLong printed = new AtomicLong();
+            found.read(name, (run, keptThrough) -> {
+                long first = printed.getAndAdd(run.count());
+                print(writer, known, run, i -> new Salvaged(keptThrough, run.stamp(), first + i));
+            });
         }
         writer.generator().flush();
         if (out.checkError()) {
@@ -134,14 +140,19 @@ final class SalvageCommand extends BraidCommand {
         }
     }
 
-    private static void print(ChangeWriter writer, @Nullable String table, Run run, @Nullable Salvaged salvaged) {
+    private static void print(
+            ChangeWriter writer, @Nullable String table, Run run, IntFunction<@Nullable Salvaged> salvaged) {
         ChangeFormat change = new ChangeFormat();
         ByteReader in = run.changes().reader();
         try {
             for (int i = 0; i < run.count(); i++) {
                 change.read(in);
                 writer.writeExactly(
-                        table, PartitionIds.partition(run.partition()), run.firstSequence() + i, change, salvaged);
+                        table,
+                        PartitionIds.partition(run.partition()),
+                        run.firstSequence() + i,
+                        change,
+                        salvaged.apply(i));
                 writer.generator().writeRaw('\n');
             }
         } catch (IOException e) {

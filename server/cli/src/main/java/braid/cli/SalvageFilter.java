@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.cli.SalvagedKey.Line;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -11,19 +12,24 @@ import braid.json.Salvaged;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.model.Words;
 import braid.wire.Bytes;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a file's salvaged changes with their table. It leaves out those that the table has, and lets none follow a newer change of
  * its key without the operator's word. Only the operator knows whether such a change is an old value, or an event that is still wanted.
+ *
+ * <p>Nor does the table say who saved a change. So what an interrupted put saved counts as that only if the operator names the stamp
+ * at which it began, and no key that merely looks half saved is skipped.
  */
 final class SalvageFilter {
     enum Outdated {
@@ -31,80 +37,110 @@ final class SalvageFilter {
         SAVE
     }
 
-    private record Saving(long stamp, Bytes key, int valueChecksum) {
-        static Saving of(long stamp, Bytes key, @Nullable Bytes value) {
-            return new Saving(stamp, Bytes.of(key.copy()), value == null ? -1 : value.checksum());
-        }
-    }
+    private record Saving(long stamp, Bytes key, int valueChecksum) {}
 
     private final @Nullable Outdated outdated;
-    private final Map<Saving, Integer> inTable = new HashMap<>();
-    private final Map<Bytes, Long> keptThrough = new HashMap<>();
-    private final Set<Bytes> changedKeys = new HashSet<>();
+    private final @Nullable Long resume;
+    private final Map<Saving, Queue<Line>> perhapsKept = new HashMap<>();
+    private final Map<Bytes, SalvagedKey> keys = new HashMap<>();
+    private final BitSet kept = new BitSet();
     private long leastKept = Long.MAX_VALUE;
+    private long newest = Stamps.NONE;
+    private int noted;
+    private int judged;
+    private boolean lacksItsBeginning;
     private boolean compared;
     private long repeats;
     private long skipped;
 
-    SalvageFilter(@Nullable Outdated outdated) {
+    /** Takes the stamp at which an interrupted put of the same lines began, if the operator has named one. */
+    SalvageFilter(@Nullable Outdated outdated, @Nullable Long resume) {
         this.outdated = outdated;
+        this.resume = resume;
     }
 
     /** Takes each change of the file, before the comparison. */
-    void note(ChangeInput change) {
+    void note(ChangeInput change, Table table) {
         Salvaged salvaged = change.salvaged();
-        if (salvaged != null) {
-            Saving saving = Saving.of(salvaged.stamp(), change.key(), change.value());
-            leastKept = Math.min(leastKept, salvaged.keptThrough());
-            if (salvaged.keptThrough() == Stamps.NONE) {
-                inTable.put(saving, 0);
-            }
-            if (change.decode().hasKey()) {
-                keptThrough.merge(saving.key, salvaged.keptThrough(), Math::min);
-            }
+        if (salvaged == null) {
+            return;
+        }
+        Line line = new Line(noted++, checksum(change.value()));
+        Bytes key = Bytes.of(change.key().copy());
+        lacksItsBeginning |= line.number == 0 && salvaged.number() > 0;
+        leastKept = Math.min(leastKept, salvaged.keptThrough());
+        if (salvaged.keptThrough() == Stamps.NONE) {
+            perhapsKept
+                    .computeIfAbsent(
+                            new Saving(salvaged.stamp(), key, line.valueChecksum), first -> new ArrayDeque<>(1))
+                    .add(line);
+        }
+        if (change.decode().hasKey()) {
+            keys.computeIfAbsent(key, first -> new SalvagedKey(table.partitionOf(change.decode())))
+                    .add(line, salvaged.keptThrough());
         }
     }
 
-    /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
-    void compare(BraidClient client, String table, Duration patience) {
+    /** Reads the table from where the histories parted, and says how to resume. Throws if the operator has yet to decide. */
+    void compare(BraidClient client, String table, Duration patience, PrintStream out) {
+        if (resume != null && noted == 0) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "--resume is only for the lines of 'braid node salvage'.");
+        }
         compared = true;
-        if (inTable.isEmpty() && (keptThrough.isEmpty() || outdated == Outdated.SAVE)) {
+        if (perhapsKept.isEmpty() && (keys.isEmpty() || (outdated == Outdated.SAVE && resume == null))) {
             return;
         }
+        boolean trimmed = false;
         try {
             read(client, table, Start.afterStamp(leastKept), patience);
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.CURSOR_EXPIRED) {
                 throw refusal;
+            } else if (newest != Stamps.NONE) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Retention overtook the comparison. Nothing was saved. Try again.",
+                        1000);
             } else if (outdated == null) {
                 throw undecided(
                         "Retention has removed some of the table's changes since the recovery, so it is not known"
                                 + " which salvaged keys have changed. Only the others can be compared.");
             }
-            inTable.replaceAll((saving, count) -> 0);
+            trimmed = true;
             read(client, table, Start.earliest(), patience);
         }
-        if (outdated == null && !changedKeys.isEmpty()) {
-            throw undecided("The table has newer changes of " + Words.count(changedKeys.size(), "salvaged key") + ".");
+        distrustMatches();
+        if (outdated != Outdated.SAVE) {
+            requireNoneHalfSaved(trimmed);
         }
+        long changed = keys.values().stream().filter(SalvagedKey::hasChanged).count();
+        if (outdated == null && changed > 0) {
+            throw undecided("The table has newer changes of " + Words.count(changed, "salvaged key") + ".");
+        }
+        out.println("If this put is interrupted, keep the table's writers paused and repeat it with --resume %d."
+                .formatted(resume == null ? newest : Math.min(resume, newest)));
     }
 
     /** Takes each change again, in order. */
     boolean isWanted(ChangeInput change) {
         Salvaged salvaged = change.salvaged();
-        if (salvaged == null) {
-            return true;
-        } else if (!compared && (outdated != Outdated.SAVE || salvaged.keptThrough() == Stamps.NONE)) {
+        if (!compared
+                && (resume != null
+                        || (salvaged != null
+                                && (outdated != Outdated.SAVE || salvaged.keptThrough() == Stamps.NONE)))) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Salvaged changes are first compared with the table, which takes a file and not a pipe.");
+        } else if (salvaged == null) {
+            return true;
         }
-        Saving saving = Saving.of(salvaged.stamp(), change.key(), change.value());
-        if (inTable.getOrDefault(saving, 0) > 0) {
-            inTable.merge(saving, -1, Integer::sum);
+        int line = judged++;
+        SalvagedKey key = change.decode().hasKey() ? keys.get(change.key()) : null;
+        if (kept.get(line) || (key != null && key.wasSaved(line))) {
             repeats++;
             return false;
-        } else if (outdated == Outdated.SKIP && change.decode().hasKey() && changedKeys.contains(saving.key)) {
+        } else if (outdated == Outdated.SKIP && key != null && key.hasChanged()) {
             skipped++;
             return false;
         }
@@ -133,12 +169,58 @@ final class SalvageFilter {
     }
 
     private void onRead(Change change) {
-        Saving saving = Saving.of(change.stamp(), change.key(), change.value());
-        if (inTable.containsKey(saving)) {
-            inTable.merge(saving, 1, Integer::sum);
-        } else if (change.hasKey() && change.stamp() > keptThrough.getOrDefault(saving.key, Long.MAX_VALUE)) {
-            changedKeys.add(saving.key);
+        newest = Math.max(newest, change.stamp());
+        int value = checksum(change.value());
+        Queue<Line> same = perhapsKept.get(new Saving(change.stamp(), change.key(), value));
+        SalvagedKey key = change.hasKey() ? keys.get(change.key()) : null;
+        if (same != null && !same.isEmpty()) {
+            Line line = same.remove();
+            line.kept = true;
+            kept.set(line.number);
+        } else if (same == null && key != null) {
+            key.onChange(change.stamp(), value, resume == null ? Stamps.NONE : resume);
         }
+    }
+
+    /** A put saves a partition's lines in order, so an equal value beyond a line that is missing came from another writer. */
+    private void distrustMatches() {
+        Map<Integer, Integer> firstMissing = new HashMap<>();
+        keys.values().stream()
+                .filter(key -> !key.hasChanged())
+                .forEach(key -> firstMissing.merge(key.partition, key.firstUnmatched(), Math::min));
+        keys.values()
+                .forEach(key -> key.distrustMatchesAfter(
+                        resume == null ? -1 : firstMissing.getOrDefault(key.partition, Integer.MAX_VALUE)));
+    }
+
+    private void requireNoneHalfSaved(boolean trimmed) {
+        var doubtful = keys.entrySet().stream()
+                .filter(each -> each.getValue().hasChanged())
+                .filter(each -> lacksItsBeginning
+                        ? each.getValue().isTouched()
+                        : each.getValue().mayBeHalfSaved(trimmed))
+                .toList();
+        if (doubtful.isEmpty()) {
+            return;
+        }
+        String advice = lacksItsBeginning
+                ? "This file lacks the salvage's first lines. If they were put, put the whole salvage with the --resume that was printed then."
+                : resume == null
+                        ? "If it was a put, repeat it with the --resume that it printed first, or with --resume 0 if no other has written since the recovery."
+                        : "The changes since that --resume are not just what a put would have saved. '--outdated save' saves such a key's lines after them.";
+        throw new BraidException(
+                ErrorCode.CONFLICT,
+                ("It is not known whether an interrupted put or another writer last changed %s, such as '%s'. Nothing was saved. %s"
+                                + " If all the table's changes came from other writers, add --resume %d.")
+                        .formatted(
+                                Words.count(doubtful.size(), "salvaged key"),
+                                doubtful.get(0).getKey().text().replaceAll("\\p{Cntrl}", "?"),
+                                advice,
+                                newest));
+    }
+
+    private static int checksum(@Nullable Bytes value) {
+        return value == null ? -1 : value.checksum();
     }
 
     private static BraidException undecided(String finding) {

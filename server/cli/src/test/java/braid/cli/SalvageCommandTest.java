@@ -170,9 +170,9 @@ class SalvageCommandTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp)),
-                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1)),
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2))));
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp, 0)),
+                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1, 1)),
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2, 2))));
 
             shell.run("put", "orders", "--file", file).succeeded();
 
