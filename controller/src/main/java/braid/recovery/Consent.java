@@ -36,11 +36,8 @@ final class Consent {
         shown = Comparison.load(disk);
         try {
             asked = disk.list(ASKED);
-            boolean found = disk.list(FILE).contains(FILE);
+            boolean found = takeFile();
             given = found && !(asked.isEmpty() && shown.isEmpty());
-            if (found) {
-                disk.rename(FILE, NOT_ASKED);
-            }
             for (String name : asked) {
                 disk.rename(name, NOT_ASKED);
             }
@@ -69,10 +66,26 @@ final class Consent {
 
     /** A node whose disk was full could not save what it had stopped for, only which recovery had been the last. */
     boolean covers(Comparison now, int lastRecovery) {
+        return given && wasAskedFor(now, lastRecovery);
+    }
+
+    private boolean wasAskedFor(Comparison now, int lastRecovery) {
         Comparison then = shown.get(now.shard());
-        return given
-                && (asked.contains(askedAfter(lastRecovery))
-                        || (then != null && then.keptThrough() <= now.keptThrough()));
+        return asked.contains(askedAfter(lastRecovery)) || (then != null && then.keptThrough() <= now.keptThrough());
+    }
+
+    /** Must precede the asking. A file that has come while the node ran can only be about what it had stopped for before. */
+    CompletableFuture<Boolean> voidFileUnlessAbout(List<Comparison> lacking, int lastRecovery) {
+        if (lacking.stream().allMatch(each -> wasAskedFor(each, lastRecovery))) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return host.worker("catalog").submit(() -> {
+            boolean found = takeFile();
+            if (found) {
+                host.disk().syncFolder();
+            }
+            return found;
+        });
     }
 
     /** Saves what a consent at the next start will be about. Yields false if there was no room. */
@@ -114,9 +127,20 @@ final class Consent {
         var unused = askFor(List.of());
     }
 
+    private boolean takeFile() throws IOException {
+        boolean found = host.disk().list(FILE).contains(FILE);
+        if (found) {
+            host.disk().rename(FILE, NOT_ASKED);
+        }
+        return found;
+    }
+
+    /** One that is there is not opened: it may be the operator's file, and belong to another user. */
     private void markNotAsked() throws IOException {
         try {
-            host.disk().create(NOT_ASKED).close();
+            if (host.disk().list(NOT_ASKED).isEmpty()) {
+                host.disk().create(NOT_ASKED).close();
+            }
         } catch (Disk.FullException noRoom) {
             // It is made when the node has rejoined, or at its next start.
         }

@@ -293,7 +293,7 @@ public final class ReplicaDisposer {
             }
         }
         if (!toKeep.isEmpty() && uncompared.isEmpty() && toDiscard.isEmpty()) {
-            stop(compared, toKeep.stream().map(Comparison::shard).toList(), census);
+            stop(compared, toKeep, census);
         }
     }
 
@@ -311,13 +311,19 @@ public final class ReplicaDisposer {
      * Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. A salvage holds the
      * comparisons against the last copy of the catalog, so the node runs on if that has come to leave out more in the meantime.
      */
-    private void stop(List<Comparison> compared, List<Integer> lacking, Census census) {
+    private void stop(List<Comparison> compared, List<Comparison> toKeep, Census census) {
         stopping = true;
+        List<Integer> lacking = toKeep.stream().map(Comparison::shard).toList();
         BraidException why = conflict(lacking, census);
-        CompletableFuture<Boolean> marked =
-                replicas.isDiskFull() ? consent.askWithoutRoom(lastRecovery()) : completedFuture(false);
-        CompletableFuture<Boolean> saved =
-                catalog.save().thenCompose(done -> consent.askFor(compared)).exceptionally(failure -> false);
+        int lastRecovery = lastRecovery();
+        CompletableFuture<Boolean> voided = consent.voidFileUnlessAbout(toKeep, lastRecovery);
+        CompletableFuture<Boolean> marked = replicas.isDiskFull()
+                ? voided.thenCompose(done -> consent.askWithoutRoom(lastRecovery))
+                : completedFuture(false);
+        CompletableFuture<Boolean> saved = catalog.save()
+                .thenCompose(done -> voided)
+                .thenCompose(done -> consent.askFor(compared))
+                .exceptionally(failure -> false);
         CompletableFuture<Boolean> both =
                 CompletableFuture.allOf(marked, saved, waits.report(lacking)).handle((done, refusal) -> true);
         BraidException unsaved = new BraidException(
@@ -457,7 +463,12 @@ public final class ReplicaDisposer {
 
     /** Must be done before {@link #requireCatalogDispensable} refuses, since the operator may then stop the node at once. */
     CompletableFuture<Boolean> askForConsentToCatalog() {
-        return lostWithoutConsent().isEmpty() ? completedFuture(true) : consent.askAlsoFor(wholeCatalog());
+        if (lostWithoutConsent().isEmpty()) {
+            return completedFuture(true);
+        }
+        Comparison whole = wholeCatalog();
+        return consent.voidFileUnlessAbout(List.of(whole), lastRecovery())
+                .thenCompose(done -> consent.askAlsoFor(whole));
     }
 
     private Comparison wholeCatalog() {

@@ -100,6 +100,72 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatWasMadeWhileTheNodeRan(boolean fullDisk) {
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        startAndThenMakeTheFile(fullDisk);
+        StoppedNodes.await(cluster, 1);
+
+        cluster.refusals.clear();
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1");
+        cluster.host(1).disk().makeRoom();
+        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+    }
+
+    /** A supervisor starts a stopped node again and again, so the operator's file often comes while it runs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butOneThatFollowsAStopForTheSameChangesCounts(boolean fullDisk) {
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        if (fullDisk) {
+            cluster.host(1).disk().fill(100_000);
+        }
+        cluster.start(1);
+        StoppedNodes.await(cluster, 1);
+        cluster.refusals.clear();
+        startAndThenMakeTheFile(fullDisk);
+        StoppedNodes.await(cluster, 1);
+
+        cluster.refusals.clear();
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+    }
+
+    private void startAndThenMakeTheFile(boolean fullDisk) {
+        cluster.start(1);
+        cluster.host(1).disk().makeRoom();
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        if (fullDisk) {
+            cluster.host(1).disk().fill(100_000);
+        }
+    }
+
+    @Test
+    void aFileThatTheNodeMayNotWriteToCounts() throws IOException {
+        writeWithoutNodeZero("lost");
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        StoppedNodes.await(cluster, 1);
+        cluster.refusals.clear();
+        cluster.host(1).restart();
+        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
+        cluster.host(1).disk().giveToAnotherUser("accept-recovery");
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+        assertThat(cluster.copy(0).holding(0).replicas()).contains(1);
+    }
+
     @Test
     void norIsItOneOnAFullDiskUntilTheNodeHasStopped() {
         cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);

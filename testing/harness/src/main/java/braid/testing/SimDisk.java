@@ -5,6 +5,7 @@ import braid.wire.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +69,11 @@ public final class SimDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        return new Handle(existing(name));
+        SimFile file = existing(name);
+        if (file.foreign) {
+            throw new AccessDeniedException(name);
+        }
+        return new Handle(file);
     }
 
     @Override
@@ -205,6 +210,11 @@ public final class SimDisk implements Disk {
     /** Makes the page at a position fail when it is read, or written in part, as a bad sector does. */
     public void makeUnreadable(String name, long position) throws IOException {
         existing(name).makeUnreadable(position);
+    }
+
+    /** The file can then be renamed or deleted, but not opened. */
+    public void giveToAnotherUser(String name) throws IOException {
+        existing(name).foreign = true;
     }
 
     /** Flips one bit in the written part of some file with this prefix, and returns its name, or null if none has any. */

@@ -21,6 +21,8 @@ final class SimFile {
     /** How many files its disk had made before it. */
     long birth;
 
+    boolean foreign;
+
     long syncs;
 
     /** Shared with {@link #syncedPages} and with copies, so a page is replaced rather than changed. */
