@@ -52,8 +52,9 @@ final class PutCommand extends WriteCommand {
 
     @Option(
             names = "--outdated",
-            paramLabel = "skip|save",
-            description = "What to do with salvaged changes whose keys have changed since. Default: refuse the file.")
+            paramLabel = "skip|save|time",
+            description = "What to do with salvaged changes whose keys have changed since; time skips them only if that"
+                    + " was later by the clocks. Default: refuse the file.")
     SalvageFilter.@Nullable Outdated outdated;
 
     @Option(

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class SalvageFilter {
     enum Outdated {
         SKIP,
-        SAVE
+        SAVE,
+
+        /** Skips only keys with a change that is stamped after all their salvaged ones. */
+        TIME
     }
 
     private record Saving(long stamp, Bytes key, int valueChecksum) {}
@@ -77,7 +82,7 @@ final class SalvageFilter {
         }
         if (change.decode().hasKey()) {
             keys.computeIfAbsent(key, first -> new SalvagedKey(table.partitionOf(change.decode())))
-                    .add(line, salvaged.keptThrough());
+                    .add(line, salvaged);
         }
     }
 
@@ -88,8 +93,10 @@ final class SalvageFilter {
                     ErrorCode.INVALID_ARGUMENT, "--resume is only for the lines of 'braid node salvage'.");
         }
         compared = true;
-        if (perhapsKept.isEmpty() && (keys.isEmpty() || (outdated == Outdated.SAVE && resume == null))) {
+        if (perhapsKept.isEmpty() && keys.isEmpty()) {
             return;
+        } else if (outdated == Outdated.TIME) {
+            keys.values().forEach(SalvagedKey::ignoreOlderChanges);
         }
         boolean trimmed = false;
         try {
@@ -111,9 +118,7 @@ final class SalvageFilter {
             read(client, table, Start.earliest(), patience);
         }
         distrustMatches();
-        if (outdated != Outdated.SAVE) {
-            requireNoneHalfSaved(trimmed);
-        }
+        requireNoDoubt(trimmed);
         long changed = keys.values().stream().filter(SalvagedKey::hasChanged).count();
         if (outdated == null && changed > 0) {
             throw undecided("The table has newer changes of " + Words.count(changed, "salvaged key") + ".");
@@ -140,7 +145,7 @@ final class SalvageFilter {
         if (kept.get(line) || (key != null && key.wasSaved(line))) {
             repeats++;
             return false;
-        } else if (outdated == Outdated.SKIP && key != null && key.hasChanged()) {
+        } else if (outdated != Outdated.SAVE && key != null && key.hasChanged()) {
             skipped++;
             return false;
         }
@@ -193,30 +198,49 @@ final class SalvageFilter {
                         resume == null ? -1 : firstMissing.getOrDefault(key.partition, Integer.MAX_VALUE)));
     }
 
-    private void requireNoneHalfSaved(boolean trimmed) {
-        var doubtful = keys.entrySet().stream()
-                .filter(each -> each.getValue().hasChanged())
-                .filter(each -> lacksItsBeginning
-                        ? each.getValue().isTouched()
-                        : each.getValue().mayBeHalfSaved(trimmed))
-                .toList();
-        if (doubtful.isEmpty()) {
+    private void requireNoDoubt(boolean trimmed) {
+        String fromOthers = " If all the table's changes came from other writers";
+        String repeat = "If it was a put, add the --resume that it printed first, or --resume 0 if no other has written"
+                + " since the recovery.";
+        if (outdated == Outdated.SAVE) {
+            refuseIfAny(
+                    key -> resume == null && key.isSuperseded(),
+                    "An earlier put or another writer has already saved the values of %s, and then others",
+                    repeat + fromOthers);
             return;
         }
-        String advice = lacksItsBeginning
-                ? "This file lacks the salvage's first lines. If they were put, put the whole salvage with the --resume that was printed then."
-                : resume == null
-                        ? "If it was a put, repeat it with the --resume that it printed first, or with --resume 0 if no other has written since the recovery."
-                        : "The changes since that --resume are not just what a put would have saved. '--outdated save' saves such a key's lines after them.";
-        throw new BraidException(
-                ErrorCode.CONFLICT,
-                ("It is not known whether an interrupted put or another writer last changed %s, such as '%s'. Nothing was saved. %s"
-                                + " If all the table's changes came from other writers, add --resume %d.")
-                        .formatted(
-                                Words.count(doubtful.size(), "salvaged key"),
-                                doubtful.get(0).getKey().text().replaceAll("\\p{Cntrl}", "?"),
-                                advice,
-                                newest));
+        refuseIfAny(
+                SalvagedKey::looksOlder,
+                "By the clocks, the table's changes since the histories parted are older than the last lines of %s",
+                "'--outdated time' saves those, and skips only keys with later changes. If the clocks were wrong");
+        String whose = "It is not known whether an earlier put or another writer last changed %s";
+        refuseIfAny(
+                key -> lacksItsBeginning && key.hasChanged() && key.isTouched(),
+                whose,
+                "This file lacks the salvage's first lines. If they were put, put the whole salvage with the --resume"
+                        + " that was printed then." + fromOthers);
+        String mixed = "The changes since that --resume are not just what a put would have saved. '--outdated save'"
+                + " saves such a key's lines after them.";
+        refuseIfAny(
+                key -> key.hasChanged() && key.mayBeHalfSaved(trimmed),
+                whose,
+                (resume == null ? repeat : mixed) + fromOthers);
+    }
+
+    private void refuseIfAny(Predicate<SalvagedKey> isDoubtful, String finding, String advice) {
+        List<Bytes> doubtful = keys.entrySet().stream()
+                .filter(each -> isDoubtful.test(each.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!doubtful.isEmpty()) {
+            String which = "%s, such as '%s'"
+                    .formatted(
+                            Words.count(doubtful.size(), "salvaged key"),
+                            doubtful.get(0).text().replaceAll("\\p{Cntrl}", "?"));
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "%s. Nothing was saved. %s, add --resume %d.".formatted(finding.formatted(which), advice, newest));
+        }
     }
 
     private static int checksum(@Nullable Bytes value) {

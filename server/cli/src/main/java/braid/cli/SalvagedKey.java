@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.json.Salvaged;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,8 @@ final class SalvagedKey {
     final int partition;
     private final List<Line> lines = new ArrayList<>(1);
     private long keptThrough = Long.MAX_VALUE;
+    private long lastSalvagedStamp;
+    private long lastStamp;
     private int next;
     private int lastMatched = -1;
     private int lastValueChecksum;
@@ -32,9 +35,15 @@ final class SalvagedKey {
         this.partition = partition;
     }
 
-    void add(Line line, long keptThrough) {
+    void add(Line line, Salvaged origin) {
         lines.add(line);
-        this.keptThrough = Math.min(this.keptThrough, keptThrough);
+        keptThrough = Math.min(keptThrough, origin.keptThrough());
+        lastSalvagedStamp = Math.max(lastSalvagedStamp, origin.stamp());
+    }
+
+    /** Has the table's changes count only if they are stamped after all its lines. */
+    void ignoreOlderChanges() {
+        keptThrough = Math.max(keptThrough, lastSalvagedStamp);
     }
 
     /** Takes the table's next change of this key. An earlier put of the file can have saved only what is after {@code begun}. */
@@ -46,6 +55,7 @@ final class SalvagedKey {
             return;
         }
         touched = true;
+        lastStamp = stamp;
         lastValueChecksum = valueChecksum;
         if (firstUnmatched() != Integer.MAX_VALUE && lines.get(next).valueChecksum == valueChecksum) {
             lastMatched = lines.get(next++).number;
@@ -73,7 +83,17 @@ final class SalvagedKey {
     }
 
     boolean wasSaved(int line) {
-        return !changed && line <= lastMatched;
+        return (!changed || isSuperseded()) && line <= lastMatched;
+    }
+
+    /** Returns whether the table has had all its salvaged values, and then another. */
+    boolean isSuperseded() {
+        return lastMatched >= 0 && firstUnmatched() == Integer.MAX_VALUE && !endsOnItsLastValue();
+    }
+
+    /** Returns whether its last change in the table is stamped before a salvaged one, like one that the survivor had not committed. */
+    boolean looksOlder() {
+        return touched && changed && lastStamp <= lastSalvagedStamp;
     }
 
     /** Returns whether it has a change from after the earlier put began. */
@@ -87,11 +107,14 @@ final class SalvagedKey {
      * @param trimmed whether retention may have removed what such a put saved first
      */
     boolean mayBeHalfSaved(boolean trimmed) {
-        boolean whole =
-                firstUnmatched() == Integer.MAX_VALUE && lines.get(lines.size() - 1).valueChecksum == lastValueChecksum;
+        boolean whole = firstUnmatched() == Integer.MAX_VALUE && endsOnItsLastValue();
         return touched
                 && !whole
                 && (lastMatched >= 0 || trimmed)
                 && lines.stream().anyMatch(line -> line.valueChecksum == lastValueChecksum);
+    }
+
+    private boolean endsOnItsLastValue() {
+        return lines.get(lines.size() - 1).valueChecksum == lastValueChecksum;
     }
 }

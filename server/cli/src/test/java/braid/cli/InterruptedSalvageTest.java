@@ -31,6 +31,7 @@ class InterruptedSalvageTest {
     private static LocalCluster cluster;
     private static Shell shell;
     private String table;
+    private long firstStamp = 2;
 
     @BeforeAll
     static void start() throws Exception {
@@ -112,6 +113,29 @@ class InterruptedSalvageTest {
         skip(4, 7, "--resume", begun).failedWith(ErrorCode.CONFLICT, "first lines");
     }
 
+    @Test
+    void aChangeFromBeforeTheSalvagedOnesIsNotTakenForANewerOne() throws IOException {
+        write("a", "uncommitted");
+        firstStamp = Long.parseLong(resumeOf(skip(0, 1))) + 1;
+        write("b", "newer");
+
+        skip(0, 7).failedWith(ErrorCode.CONFLICT, "2 salvaged keys", "--outdated time");
+        put(0, 7, "--outdated", "time").succeeded();
+
+        assertThat(read()).endsWith("b=newer", "a=1", "n=1", "a=2", "a=1");
+    }
+
+    /** The folders of two eras begin with the same lost changes. */
+    @Test
+    void aShorterSalvageThatIsSavedAfterALongerOneSetsNoKeyBack() throws IOException {
+        String begun = resumeOf(put(0, 5, "--outdated", "save"));
+
+        put(0, 2, "--outdated", "save").failedWith(ErrorCode.CONFLICT, "2 salvaged keys");
+        put(0, 2, "--outdated", "save", "--resume", begun).succeeded();
+
+        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "n=1", "a=2", "b=2");
+    }
+
     private Shell.Result skip(int from, int to, String... options) throws IOException {
         return put(
                 from,
@@ -125,7 +149,7 @@ class InterruptedSalvageTest {
         for (int i = from; i < to; i++) {
             String[] change = LOST.get(i).split("=", -1);
             lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
-                    .formatted(change[0], change[1], new Salvaged(1, 2 + i, i)));
+                    .formatted(change[0], change[1], new Salvaged(1, firstStamp + i, i)));
         }
         Path file = Files.write(folder.resolve(table), lines);
         return shell.run(Stream.concat(Stream.of("put", table, "--file", file), Stream.of(options))
