@@ -34,3 +34,6 @@ for a recovery by 0.6.0. Making a group takes up to one more entry in each shard
 Under wrong clocks, a worker with its own cursors and an age can get its error although no drop was lost.
 
 **What remains.** Nothing can know of a lost seek, so the error and the commands ask the operator to repeat it.
+
+**The needless error stays.** `NewGroupsTest` has two runs in which the group's shard has clocks 0.9 s slow. In one, the group is dropped and made anew with the same age through a slow node, begins earlier, and is lost.
+In the other nothing is lost. The survivor holds the same in both, so one must get a needless error or the other skip. A build that did not doubt an age passed `butNotIfNoDropWasLost`, and gave no error in the first run.

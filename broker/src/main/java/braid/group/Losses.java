@@ -59,11 +59,11 @@ final class Losses {
 
     /**
      * Holds back the answer that a group was made until its feed's shards stamp above its own. If the group is lost, all later writes
-     * are then above {@link #groupsLostAfter}, whatever the clocks show.
+     * are then above {@link #groupsLostAfter}, whatever the clocks show. A group that is made anew after a given stamp needs no such bound.
      */
     <T> CompletableFuture<T> onceFeedIsPast(Shard shard, Feed feed, @Nullable Located start, T answer) {
         long made = shard.closedStamp();
-        if (start == null || start.stamp() == Stamps.NONE || start.stamp() >= made) {
+        if (start == null || start.isGiven() || start.stamp() == Stamps.NONE || start.stamp() >= made) {
             return completedFuture(answer);
         }
         BitSet shards = new BitSet();

@@ -121,7 +121,7 @@ public final class Start {
                 hasFallback(),
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
         if (edge == null) {
-            return CompletableFuture.completedFuture(new Located(value, described.recoveries()));
+            return CompletableFuture.completedFuture(Located.given(value, described.recoveries()));
         }
         if (edge == Edge.TIME) {
             described.dates().requirePlaced(value, described.nowMillis(), clock.wallMicros() / 1000);

@@ -117,16 +117,25 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      *
      * @param leaderEpochs for each of the request's streams, or empty
      * @param trimmedBySize for the earliest, the stamp up to which it lacks changes that the size limit took, or 0
+     * @param isGiven whether the client named this stamp itself, so that asking again later gives the same
      */
     @Tag(35)
-    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize)
+    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize, boolean isGiven)
             implements Message {
+        public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize) {
+            this(stamp, recoveries, earliestAt, leaderEpochs, trimmedBySize, false);
+        }
+
         public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs) {
             this(stamp, recoveries, earliestAt, leaderEpochs, Stamps.NONE);
         }
 
         public Located(long stamp, int recoveries) {
             this(stamp, recoveries, Stamps.NONE, List.of());
+        }
+
+        public static Located given(long stamp, int recoveries) {
+            return new Located(stamp, recoveries, Stamps.NONE, List.of(), Stamps.NONE, true);
         }
 
         /** Returns the lineage for any stream, which vouches for no epoch. */
