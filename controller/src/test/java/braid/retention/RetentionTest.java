@@ -94,6 +94,24 @@ class RetentionTest {
     }
 
     @Test
+    void filesThatEndedBeforeTheClockWasSavedAgeFromTheRestart() {
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(1);
+        replicaSet.runFor(400);
+        replicaSet.write(8);
+        replicaSet.world.runUntil(() -> ReplicaSet.NODES.stream()
+                .allMatch(node -> replicaSet.shard(node).logs().history().hasEndedFiles()));
+        long ended = replicaSet.shard(0).logs().history().clock().millis();
+        restartAll(replicaSet);
+        replicaSet.runFor(75);
+        assertThat(replicaSet.shard(0).logs().history().clock().millis()).isLessThan(ended);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(32);
+
+        replicaSet.runFor(25);
+        assertThat(replicaSet.retainedChanges()).isZero();
+    }
+
+    @Test
     void filesAgeOnNodesThatNeverRunForAWholeRetention() {
         ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
         replicaSet.write(20);

@@ -26,13 +26,15 @@ final class Inventory {
     private final Loop loop;
     private final Worker worker;
     private final HistoryWriter writer;
+    private final RunningClock clock;
     private final Consumer<Loans> onLoansEnded;
     private final NavigableMap<Long, StoredFile> files = new TreeMap<>();
     private final CompletableFuture<Void> listed = new CompletableFuture<>();
     private final CompletableFuture<Void> surveyed = new CompletableFuture<>();
     private long bytes;
 
-    Inventory(Loop loop, Worker worker, HistoryWriter writer, Consumer<Loans> onLoansEnded) {
+    Inventory(Loop loop, Worker worker, HistoryWriter writer, RunningClock clock, Consumer<Loans> onLoansEnded) {
+        this.clock = clock;
         this.onLoansEnded = onLoansEnded;
         this.loop = loop;
         this.worker = worker;
@@ -197,7 +199,9 @@ final class Inventory {
     }
 
     /** Accounts of a file's loans come from many jobs, in any order, so each only widens them. */
-    private void put(StoredFile file) {
+    private void put(StoredFile found) {
+        // A stop can set the clock back behind what a file has noted. It has ended by now all the same.
+        StoredFile file = found.endedBy(clock.millis());
         StoredFile before = files.get(file.start());
         Loans known = before == null ? null : before.loans();
         files.put(

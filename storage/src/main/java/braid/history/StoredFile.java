@@ -30,6 +30,10 @@ public record StoredFile(
         return new StoredFile(start, 0, bytes, 0);
     }
 
+    StoredFile endedBy(long millis) {
+        return isEnded() && endedAtMillis > millis ? new StoredFile(start, end, bytes, millis, highestTime, loans) : this;
+    }
+
     StoredFile with(@Nullable Loans other) {
         return new StoredFile(start, end, bytes, endedAtMillis, highestTime, other);
     }
