@@ -17,3 +17,7 @@ Of two simultaneous requests about one node, token or the settings, the earlier 
 **What is left.** A request that timed out may still take effect until a later one about the same subject has succeeded.
 
 **Tests.** `LateOrdersTest`, and `RevokedTokensTest.aCopyOfItsCreationDoesNotBringBackATokenThatIsForgotten`.
+
+**Why that stays (JN52).** `LateAdminRequestsTest.norDoesOneThatWasInTheCatalogsLog` has a drop that reached the leader in time, just as its followers paused. It commits when they go on, minutes after its timeout.
+They cannot tell that run from one in which the leader had heard them and answered, so no fix covers it. A deadline would stop only a copy that is still on its way. It needs a field in each
+kind of order, and a renewal across elections that clients of 0.6.0 do not make. It was not built, since the advice to operators would be the same.

@@ -10,3 +10,5 @@
 | JN51: a stream waits for the catalog in a shift | Only the catalog knows whether the shift was committed, and a change must have one time. | A decision that the shards can find out without it. |
 | JN52: a timed-out order takes effect | Its ticket has no deadline. | A deadline in the leader's time, as writes have. An order that is in the log already would stay in doubt. |
 | DC45: no node is ready alone | It cannot tell stopped peers from a wrong address. | A second probe, which is a feature. |
+
+The last session built no fix for JN39 or JN51 either: each needs a new agreement between nodes, and no session was left to mend one. [JN52](late-order-undoes-later.md) has no complete fix.

@@ -24,3 +24,5 @@ acknowledge a raise, no other node may trim. A fix must make a raise wait for mo
 | Each shard keeps the settings, and a raise waits for all | One shard's outage makes every raise fail, just when operators want one. |
 | The catalog's third voter vouches | It can be cut off and replaced, and then vouches for old settings. |
 | A trim needs over half of some witnesses, and a raise half | It would pass the script and `RaisedRetentionTest`. But the witnesses must change jointly, also across recoveries and restores, and an error there deletes history. It does not help with three of six nodes down. |
+
+The last session did not build the witnesses either. An error in them deletes history, the simulation does not check them, and no session was left to mend one.

@@ -120,7 +120,13 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      * @param isGiven whether the client named this stamp itself, so that asking again later gives the same
      */
     @Tag(35)
-    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize, boolean isGiven)
+    public record Located(
+            long stamp,
+            int recoveries,
+            long earliestAt,
+            List<Integer> leaderEpochs,
+            long trimmedBySize,
+            boolean isGiven)
             implements Message {
         public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize) {
             this(stamp, recoveries, earliestAt, leaderEpochs, trimmedBySize, false);

@@ -55,7 +55,8 @@ public final class History {
         this.durable = manifest;
         this.edition = archive.nextEdition();
         this.writer = new HistoryWriter(archive.disk(), shard);
-        this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer, archive.clock(), archive::onLoansEnded);
+        this.inventory =
+                new Inventory(archive.loop(), archive.writer(shard), writer, archive.clock(), archive::onLoansEnded);
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
         this.copies = new Copies(archive, shard, this, inventory, writer);
         this.borrowing = new Borrowing(archive, shard, this, inventory, sealer, writer);

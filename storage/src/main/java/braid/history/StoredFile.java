@@ -31,7 +31,9 @@ public record StoredFile(
     }
 
     StoredFile endedBy(long millis) {
-        return isEnded() && endedAtMillis > millis ? new StoredFile(start, end, bytes, millis, highestTime, loans) : this;
+        return isEnded() && endedAtMillis > millis
+                ? new StoredFile(start, end, bytes, millis, highestTime, loans)
+                : this;
     }
 
     StoredFile with(@Nullable Loans other) {

@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.link.Request;
 import braid.model.Feed;
@@ -63,6 +64,34 @@ final class LateAdminRequestsTest extends Story {
         network.intercept(null);
 
         world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
+
+        assertThat(world.await(admin.list()).stream().map(Feed::name))
+                .as(ExpectedToFail.SYMPTOM)
+                .contains("billing");
+    }
+
+    /** No deadline could stop this one: it was in time, and only its answer is missing. */
+    @ExpectedToFail
+    void norDoesOneThatWasInTheCatalogsLog() {
+        SimNode leader = leaderOf(Catalog.SHARD);
+        List<SimNode> followers =
+                cluster.nodes.stream().filter(node -> node != leader).toList();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DropFeed && to.equals(leader.name())) {
+                followers.forEach(node -> node.host.pause());
+            }
+            wire.accept(envelope, 0);
+        });
+        var dropped = admin.dropFeed("billing");
+        pass(180);
+        assertThat(dropped).isCompletedExceptionally();
+        assertThat(leader.node().context().catalog().feed("billing")).isNotNull();
+        network.intercept(null);
+
+        followers.get(0).host.resume();
+        pass(10);
+        followers.get(1).host.resume();
+        awaitHealth();
 
         assertThat(world.await(admin.list()).stream().map(Feed::name))
                 .as(ExpectedToFail.SYMPTOM)
