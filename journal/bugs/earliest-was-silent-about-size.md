@@ -27,5 +27,16 @@ In the case, `tail` told of it 3 times of 3, and was silent in the control.
 The coordinator now gives it from the group's record, with a seek, a join and each HTTP read, for as long as a stream's checkpoint is still reading from the earliest. Telling for ever would alarm each restart.
 That adds a field to four messages. `UnevenTrimsTest.soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp` fails when `GroupRecord.trimmedBySizeMillis` gives 0.
 
-**Kafka's consumers (open).** A tester (tclients/01) got 20 of 220 records and no error, where all removed ones came before the kept ones. Kafka's protocol can only refuse a start, and has no notice.
-A refusal would last for as long as the limit trims, in every topic, and end the manual's only way to read all that is kept. It was not built. `UnevenTrimsTest.soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes` is expected to fail.
+**Kafka's consumers.** A tester (tclients/01) got 20 of 220 records and no error, where all removed ones came before the kept ones: only kept records behind a removed one caused a refusal.
+For one session the manual's "are refused" was cut to "differ". It is back. Each shard now says whether size took a change of the partition within retention, and the earliest offset is then 0, which has expired.
+
+- The manual's other promise stands: a feed with a stream for each shard is read from whatever is kept. Making one is how a consumer asks for that, and it gets no notice, since Kafka's protocol has none.
+- `group seek --to earliest` still moves a Kafka group there, and now prints the notice.
+- A group that resumes is not refused for what was removed before it joined.
+
+**What that costs.** While the limit trims a table, its topic refuses every start at `earliest`. That is new for pinned tables, which Apache Kafka would serve. The refusal lasts until a later file of the shard is past retention.
+A new group at `latest` starts at the end when it asks, and not at its join, if size has emptied the partition. One that adds such a topic can get the error.
+
+**Tests.** `UnevenTrimsTest.soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes` and `KafkaStartsTest.norBehindRemovedOnesUntilItIsSoughtThereAndTold` fail without it.
+The first was expected to fail, and demanded the refusal of a feed with a stream for each shard, which its neighbour forbids. It now asks a table's topic, with one shard and with two.
+On real nodes, librdkafka got the error from a hashed and a pinned table. Groups with commits or at `latest`, a later table, the feed and a sought group read on.

@@ -175,7 +175,8 @@ public final class Retention {
                     return new GivenUp(
                             through,
                             Math.min(through, old),
-                            ClosedEnds.of(shard).silentAt(old));
+                            ClosedEnds.of(shard).silentAt(old),
+ through > old && mayBeTrimmedBySize(through));
                 });
     }
 

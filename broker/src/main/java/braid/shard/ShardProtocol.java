@@ -123,9 +123,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size.
      *
      * @param silent the only shards that may have younger changes up to {@code lapsed}
+     * @param isBySize whether changes of the partitions are among those others
      */
     @Tag(381)
-    public record GivenUp(long through, long lapsed, List<Integer> silent) implements Message {}
+    public record GivenUp(long through, long lapsed, List<Integer> silent, boolean isBySize) implements Message {}
 
     /**
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.

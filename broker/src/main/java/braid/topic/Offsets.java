@@ -53,9 +53,9 @@ final class Offsets {
 
     private static final long FIRST_STRIDE = Stamps.ofMillis(250);
 
-    private record Point(long changes, long stamp, long stranded) {
+    private record Point(long changes, long stamp, long stranded, boolean isTrimmedBySize) {
         Point(long changes, long stamp) {
-            this(changes, stamp, 0);
+            this(changes, stamp, 0, false);
         }
     }
 
@@ -135,7 +135,7 @@ final class Offsets {
                         kept,
                         bases.first(),
                         bases.bases(),
-                        point.stranded));
+                        point.stranded, point.isTrimmedBySize));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -182,11 +182,17 @@ final class Offsets {
                             .filter(other -> !other.silent().contains(shard))
                             .mapToLong(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).through(), Math::max);
-                    return given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
-                            ? completedFuture(first)
-                            : countAt(gone)
-                                    .thenApply(old -> new Point(first.changes, first.stamp, first.changes - old));
+                    boolean isTrimmedBySize = first.changes > 0 && !servesWhatIsKept() && given.values().stream().anyMatch(GivenUp::isBySize);
+                    return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
+                            ? completedFuture(first.changes)
+                            : countAt(gone))
+                                    .thenApply(old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
                 });
+    }
+
+    /** A feed with a stream for each shard is how Kafka's consumers ask for whatever a size limit has left. */
+    private boolean servesWhatIsKept() {
+        return !feed.isTable() && partitions.size() == 1;
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */

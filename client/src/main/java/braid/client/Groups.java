@@ -229,8 +229,12 @@ public final class Groups {
 
     private CompletableFuture<GroupStatus> seek(String group, SeekOptions options, boolean preview) {
         return show(group)
-                .thenCompose(status -> new SeekPlanner(client, status.group(), options, preview).plan())
-                .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with));
+                .thenCompose(status -> {
+            SeekPlanner planner = new SeekPlanner(client, status.group(), options, preview);
+            return planner.plan()
+                .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with))
+                .thenApply(planner::withNotice);
+        });
     }
 
     private CompletableFuture<Located> locate(String group, Start start, Described described) {

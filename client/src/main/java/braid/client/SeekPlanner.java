@@ -12,6 +12,7 @@ import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
+import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -44,6 +45,9 @@ final class SeekPlanner {
     private final List<Cursor> cursors;
     private final boolean preview;
 
+    /** A Kafka group's record has no start that could say this. */
+    private long trimmedBySizeMillis;
+
     SeekPlanner(BraidClient client, GroupSummary group, SeekOptions options, boolean preview) {
         this.client = client;
         this.group = group;
@@ -67,6 +71,13 @@ final class SeekPlanner {
                 cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
                 "With several cursors, each must be of its own stream, and no stream may be named.");
         return group.kind() == Kind.KAFKA ? topicsToMove().thenCompose(this::planOffsets) : planCheckpoints();
+    }
+
+    /** Adds to the answer up to when the planned offsets pass over changes that the size limit took. */
+    GroupStatus withNotice(GroupStatus moved) {
+        return trimmedBySizeMillis == 0
+                ? moved
+                : new GroupStatus(moved.group().withTrimmedBySize(trimmedBySizeMillis), moved.streams());
     }
 
     private CompletableFuture<SeekGroup> planCheckpoints() {
@@ -191,7 +202,10 @@ final class SeekPlanner {
             if (point.stranded() > 0) {
                 throw new BraidException(
                         ErrorCode.CURSOR_EXPIRED,
-                        "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyStranded()));
+                        "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyNoBeginning()));
+            }
+            if (point.isTrimmedBySize()) {
+                trimmedBySizeMillis = Math.max(trimmedBySizeMillis, described.dates().millisOf(point.stamp()));
             }
             return offsetAt(point);
         });

@@ -138,19 +138,35 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param bases for each of those eras, what is added to a position to give its offset
      * @param stranded for {@link Goal#EARLIEST}, how many changes before it are kept and within retention. They lie among
      *     changes that the size limit has taken from other shards, so no offset leads to them
+     * @param isTrimmedBySize for {@link Goal#EARLIEST}, whether the size limit has taken a change before it within retention
      */
     @Tag(214)
     public record Offset(
-            long changes, long stamp, int recoveries, List<Long> eras, long first, List<Long> bases, long stranded)
+            long changes, long stamp, int recoveries, List<Long> eras, long first, List<Long> bases, long stranded, boolean isTrimmedBySize)
             implements Message {
         public static final long NONE = -1;
 
-        /** Returns the offset for a consumer that wants all that is kept. If it cannot have that, it is one that has expired. */
+        /** Returns whether a consumer that starts here would pass over a change within retention. */
+        public boolean passesOverChanges() {
+            return stranded > 0 || isTrimmedBySize;
+        }
+
+        /** Returns the offset for a consumer that wants all within retention. If it cannot have that, it is one that has expired. */
         public long beginning() {
+            return passesOverChanges() ? 0 : Numbering.of(this).offsetAt(changes);
+        }
+
+        /** The same, for one that is owed nothing which has been removed. */
+        public long beginningOfKept() {
             return stranded > 0 ? 0 : Numbering.of(this).offsetAt(changes);
         }
 
-        public String whyStranded() {
+        public String whyNoBeginning() {
+            if (stranded == 0) {
+                return ("retention.size has removed changes before their retention was over. To go without them, seek to offset %d"
+                                + " or to a later time, or run 'braid group seek GROUP --to earliest'.")
+                        .formatted(beginningOfKept());
+            }
             return ("%d kept changes lie among others that retention has removed, and Kafka cannot read across those."
                             + " Read them with the library or HTTP, or go without them: seek to offset %d, or to a later time.")
                     .formatted(stranded, Numbering.of(this).offsetAt(changes));

@@ -73,9 +73,9 @@ final class Seeks {
                     if (which == EARLIEST_TIMESTAMP && edge.changes() > 0) {
                         StateInTopics.requireNoneIn(feed.name(), call.head().clientId());
                     }
-                    if (edge.stranded() > 0) {
+                    if (edge.passesOverChanges()) {
                         call.complain("cannot read %s-%d from its beginning: %s"
-                                .formatted(feed.name(), stream, edge.whyStranded()));
+                                .formatted(feed.name(), stream, edge.whyNoBeginning()));
                         return completedFuture(edge.beginning());
                     }
                     return which == EARLIEST_TIMESTAMP

@@ -199,11 +199,12 @@ record StartOffsets(
         boolean hasNews = next.changes() != Offset.NONE;
         long older = hasNews ? next.changes() : end.changes();
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
-            boolean keepsOlder = first.changes() < older || first.stranded() > 0;
-            boolean isOwedAll = allCameAfterFirstJoin && first.stranded() == 0;
+            boolean keepsOlder = first.changes() < older || first.passesOverChanges();
+            boolean isOwedAll = allCameAfterFirstJoin && !first.passesOverChanges();
+            long beginning = allCameAfterFirstJoin ? first.beginning() : first.beginningOfKept();
             return keepsOlder && !isOwedAll && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
-                    : new Start(Math.min(first.beginning(), Numbering.of(first).offsetAt(older)), !keepsOlder);
+                    : new Start(Math.min(beginning, Numbering.of(first).offsetAt(older)), !keepsOlder);
         });
     }
 

@@ -3,6 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.SeekOptions;
+import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.group.GroupRouter;
@@ -625,12 +626,7 @@ final class KafkaStartsTest extends Story {
             world.await(cluster.operator.writer().put(quiet.name(), "key" + i, "kept"));
         }
         var oldest = new FindOffset(quiet.id(), 0, Goal.EARLIEST, 0);
-        String last = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "last" + i)
-                .filter(key -> quiet.shardOf(quiet.partitionOf(Bytes.utf8(key))) == 1)
-                .findFirst()
-                .orElseThrow();
-        world.await(cluster.operator.writer().put(quiet.name(), last, "trimmed"));
+        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
         while (world.await(cluster.operator.call(oldest)).stranded() == 0) {
             IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
             pass(15);
@@ -640,6 +636,56 @@ final class KafkaStartsTest extends Story {
         join(quiet.name());
 
         assertThat(starts(quiet.name()).get(0)).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void norBehindRemovedOnesUntilItIsSoughtThereAndTold() {
+        startWithAQuietTableAndASizeLimit();
+        floodOutTheQuietTable();
+        connect();
+
+        join("quiet");
+        assertThat(starts("quiet").get(0)).isEqualTo(NO_OFFSET);
+
+        pass(700);
+        var moved = world.await(cluster.operator.groups().seek(group, Start.earliest()));
+        assertThat(moved.group().trimmedBySize()).isPresent();
+        assertThat(starts("quiet").get(0)).isEqualTo(1);
+    }
+
+    @Test
+    void groupThatResumesIsOwedNothingThatTheLimitTookBeforeItsJoin() {
+        startWithAQuietTableAndASizeLimit();
+        floodOutTheQuietTable();
+        connect();
+        join(TOPIC, "quiet");
+        commit(TOPIC, "", 5);
+        world.await(cluster.operator.writer().put("quiet", "news", "kept"));
+
+        join(TOPIC, "quiet");
+
+        assertThat(starts("quiet").get(0)).isEqualTo(1);
+    }
+
+    private void startWithAQuietTableAndASizeLimit() {
+        start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
+        Table quiet = cluster.createTable("quiet", 20, "", 1);
+        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
+    }
+
+    private void floodOutTheQuietTable() {
+        while (!read(ReadOptions.feed("quiet").untilNow()).isEmpty()) {
+            IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
+            pass(15);
+        }
+    }
+
+    private static String keyOfShardOne(Table table) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "last" + i)
+                .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == 1)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -17,6 +17,7 @@ import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.ReadProtocol.Describe;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -210,15 +211,30 @@ class UnevenTrimsTest extends Story {
                 .containsAll(quiet);
     }
 
-    @ExpectedToFail
-    void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes() {
-        floodOneShard();
-        Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+    /** With one stream the partition has two shards, and with two it has one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes(int streams) {
+        start(new Plan(3, 2, new Policy(Duration.ofMinutes(10), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
+        int partition = streams - 1;
+        world.await(cluster.operator.admin().createTable("billing", 20, "", streams));
+        world.await(cluster.operator.writer().put("billing", keyIn(1), "young"));
+        Feed table = world.await(cluster.operator.call(new Describe("billing"))).feed();
+        while (trimmedThroughIn(1) == 0) {
+            flood();
+        }
+        var earliest = new FindOffset(table.id(), partition, Goal.EARLIEST, 0);
 
-        Offset first = world.await(cluster.operator.call(new FindOffset(byShard.id(), 1, Goal.EARLIEST, 0)));
-
+        Offset first = world.await(cluster.operator.call(earliest));
+        assertThat(first.stranded()).isZero();
         assertThat(first.changes()).isPositive();
-        assertThat(first.beginning()).as(ExpectedToFail.SYMPTOM).isZero();
+        assertThat(first.beginning()).as("an offset that has expired").isZero();
+
+        save(keyIn(1));
+        pass(720);
+        assertThat(world.await(cluster.operator.call(earliest)).beginning())
+                .as("once they would have expired anyway")
+                .isPositive();
     }
 
     @Test
