@@ -324,7 +324,7 @@ final class Group {
 
     private Errors identify(String id, @Nullable String instance) {
         Member holder = instance == null ? null : withInstance(instance);
-        if (holder != null && !holder.id().equals(id) && !holder.isOlderThan(id)) {
+        if (holder != null && !holder.id().equals(id) && !holder.isOlderThan(id) && !Member.isOffered(id)) {
             return Errors.FENCED_INSTANCE_ID;
         }
         return members.containsKey(id) ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;

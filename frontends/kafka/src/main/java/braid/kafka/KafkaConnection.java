@@ -90,6 +90,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
 
+    long offeredAt;
+
     /** The name that the client gave for its software, if any. */
     String software = "";
 

@@ -57,12 +57,14 @@ final class Member {
 
     private static final Pattern ID_DATE = Pattern.compile("@(\\d{1,18})$");
 
+    private static final String OFFERED = "@offered";
+
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
 
     final JoinPoint joined;
 
-    /** When its first join reached this coordinator. One that was read from the record came before all others. */
+    /** When a static member's first join reached this coordinator. One that was read from the record came before all others. */
     long arrivedAt = Long.MIN_VALUE;
 
     long heardAt;
@@ -91,9 +93,18 @@ final class Member {
         return new SyncGroupResponseData().setErrorCode(why.code());
     }
 
+    /** A static consumer joins with such an id, and is given a dated one for it. */
+    static String offeredId(String id) {
+        return id + OFFERED;
+    }
+
+    static boolean isOffered(String id) {
+        return id.endsWith(OFFERED);
+    }
+
     /** A static member's id says when it was given, since the group's record may not have come that far. */
-    static String datedId(String id, StampBarrier line) {
-        return id + "@" + line.millis();
+    static String datedId(String offered, StampBarrier line) {
+        return offered.replace(OFFERED, "") + "@" + line.millis();
     }
 
     /** Returns whether another id of its instance was given after its own. */

@@ -68,10 +68,13 @@ final class MembershipRequests {
         String id = hasId
                 ? request.memberId()
                 : ReplyText.shorten(call.head().clientId()) + "-" + new UUID(random.nextLong(), random.nextLong());
-        if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
+        boolean isStatic = request.groupInstanceId() != null;
+        if (!hasId && (isStatic || JoinGroupRequest.requiresKnownMemberId(request, call.version()))) {
             // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
-            call.connection().offeredMemberId = id;
-            return completedFuture(Member.joinRefusal(id, Errors.MEMBER_ID_REQUIRED));
+            // And a static one must show that it lived when its join arrived, or it could fence its successor.
+            call.connection().offeredMemberId = isStatic ? Member.offeredId(id) : id;
+            call.connection().offeredAt = call.broker().loop.nowMicros();
+            return completedFuture(Member.joinRefusal(call.connection().offeredMemberId, Errors.MEMBER_ID_REQUIRED));
         }
         boolean isNew = !hasId || id.equals(call.connection().offeredMemberId);
         if (isNew) {
@@ -81,7 +84,7 @@ final class MembershipRequests {
                 .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
                 .toList();
         Function<StampBarrier, Profile> profileAt = drawn -> new Profile(
-                hasId || request.groupInstanceId() == null ? id : Member.datedId(id, drawn),
+                isNew && isStatic ? Member.datedId(id, drawn) : id,
                 request.groupInstanceId(),
                 call.head().clientId(),
                 call.connection().host(),
@@ -90,9 +93,9 @@ final class MembershipRequests {
                 protocols,
                 SkipGuard.isNeededFor(call, protocols));
         Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
-        long arrivedAt = call.broker().loop.nowMicros();
+        long arrivedAt = call.connection().offeredAt;
         // A static consumer that has gone must not take the place of its successor.
-        boolean mayFence = isNew && request.groupInstanceId() != null;
+        boolean mayFence = isNew && isStatic;
         CompletableFuture<StampBarrier> line = call.caller().client.call(new DrawLine());
         List<String> topics = protocols.stream()
                 .flatMap(each -> ConsumerMetadata.topicsOf(request.protocolType(), each.metadata()).stream())

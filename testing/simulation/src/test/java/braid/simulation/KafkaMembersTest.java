@@ -18,6 +18,8 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Kafka group has a member for as long as that is heard, whatever becomes of its coordinator. */
 final class KafkaMembersTest extends Story {
@@ -91,8 +93,9 @@ final class KafkaMembersTest extends Story {
     void aJoinThatItsOldSelfLeftInACutLinkDoesNotFenceIt() {
         var old = new SimKafkaClient(cluster, cluster.newHost("old"));
         assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
+        String id = offerTo(old);
         network.cutOneWay(old.host.name(), node(coordinator).name());
-        var unused = sendStaticJoin(old, "any");
+        var unused = sendStaticJoin(old, id, "any");
         world.runFor(100_000);
         old.close();
         JoinGroupResponseData restarted = joinAsStatic("any");
@@ -126,20 +129,63 @@ final class KafkaMembersTest extends Story {
         assertThat(syncAsStatic(restarted)).isEqualTo(Errors.NONE);
     }
 
+    /** Its machine dies with either request of its join on the way, so nothing closes the connection. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatArrivesAfterItsOwnOnAnOpenConnection(boolean hasItsId) {
+        var old = new SimKafkaClient(cluster, cluster.newHost("old"));
+        assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
+        String id = hasItsId ? offerTo(old) : "";
+        network.cutOneWay(old.host.name(), node(coordinator).name());
+        var late = sendStaticJoin(old, id, "any");
+        JoinGroupResponseData restarted = joinAsStatic("any");
+
+        network.heal();
+        world.await(late);
+
+        assertThat(syncAsStatic(restarted)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aStaticMemberThatReconnectsWithinItsJoinIsNotFenced() {
+        var old = new SimKafkaClient(cluster, cluster.newHost("old"));
+        assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
+        String id = offerTo(old);
+
+        assertThat(world.await(sendStaticJoin(kafka, id, "any")).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+        assertThat(syncAsStatic(joinAsStatic("any"))).isEqualTo(Errors.NONE);
+    }
+
+    private String offerTo(SimKafkaClient client) {
+        return world.await(sendStaticJoin(client, "", "any")).memberId();
+    }
+
     private JoinGroupResponseData joinAsStatic(String protocol) {
         return world.await(sendStaticJoin(kafka, protocol));
     }
 
     private CompletableFuture<JoinGroupResponseData> sendStaticJoin(SimKafkaClient client, String protocol) {
+        return sendStaticJoin(client, "", protocol)
+                .thenCompose(answer -> answer.errorCode() == Errors.MEMBER_ID_REQUIRED.code()
+                        ? client.call(SimNode.kafkaAddressOf(coordinator), staticJoin(answer.memberId(), protocol), 5, JoinGroupResponseData.class)
+                        : CompletableFuture.completedFuture(answer));
+    }
+
+    private CompletableFuture<JoinGroupResponseData> sendStaticJoin(SimKafkaClient client, String id, String protocol) {
         await(() -> !workers().contains(joined.memberId()));
+        return client.call(SimNode.kafkaAddressOf(coordinator), staticJoin(id, protocol), 5, JoinGroupResponseData.class);
+    }
+
+    private static JoinGroupRequestData staticJoin(String id, String protocol) {
         var join = new JoinGroupRequestData()
+                .setMemberId(id)
                 .setGroupId(GROUP)
                 .setGroupInstanceId("static")
                 .setProtocolType("any")
                 .setSessionTimeoutMs(10 * SESSION_MILLIS)
                 .setRebalanceTimeoutMs(SESSION_MILLIS);
         join.protocols().add(new JoinGroupRequestProtocol().setName(protocol));
-        return client.call(SimNode.kafkaAddressOf(coordinator), join, 5, JoinGroupResponseData.class);
+        return join;
     }
 
     private Errors syncAsStatic(JoinGroupResponseData member) {
