@@ -176,7 +176,7 @@ public final class Retention {
                             through,
                             Math.min(through, old),
                             ClosedEnds.of(shard).silentAt(old),
- through > old && mayBeTrimmedBySize(through));
+                            through > old && mayBeTrimmedBySize(through));
                 });
     }
 

@@ -135,7 +135,8 @@ final class Offsets {
                         kept,
                         bases.first(),
                         bases.bases(),
-                        point.stranded, point.isTrimmedBySize));
+                        point.stranded,
+                        point.isTrimmedBySize));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -182,11 +183,14 @@ final class Offsets {
                             .filter(other -> !other.silent().contains(shard))
                             .mapToLong(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).through(), Math::max);
-                    boolean isTrimmedBySize = first.changes > 0 && !servesWhatIsKept() && given.values().stream().anyMatch(GivenUp::isBySize);
+                    boolean isTrimmedBySize = first.changes > 0
+                            && !servesWhatIsKept()
+                            && given.values().stream().anyMatch(GivenUp::isBySize);
                     return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
-                            ? completedFuture(first.changes)
-                            : countAt(gone))
-                                    .thenApply(old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
+                                    ? completedFuture(first.changes)
+                                    : countAt(gone))
+                            .thenApply(
+                                    old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
                 });
     }
 

@@ -228,12 +228,11 @@ public final class Groups {
     }
 
     private CompletableFuture<GroupStatus> seek(String group, SeekOptions options, boolean preview) {
-        return show(group)
-                .thenCompose(status -> {
+        return show(group).thenCompose(status -> {
             SeekPlanner planner = new SeekPlanner(client, status.group(), options, preview);
             return planner.plan()
-                .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with))
-                .thenApply(planner::withNotice);
+                    .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with))
+                    .thenApply(planner::withNotice);
         });
     }
 

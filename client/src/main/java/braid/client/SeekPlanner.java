@@ -205,7 +205,8 @@ final class SeekPlanner {
                         "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyNoBeginning()));
             }
             if (point.isTrimmedBySize()) {
-                trimmedBySizeMillis = Math.max(trimmedBySizeMillis, described.dates().millisOf(point.stamp()));
+                trimmedBySizeMillis =
+                        Math.max(trimmedBySizeMillis, described.dates().millisOf(point.stamp()));
             }
             return offsetAt(point);
         });

@@ -142,7 +142,14 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      */
     @Tag(214)
     public record Offset(
-            long changes, long stamp, int recoveries, List<Long> eras, long first, List<Long> bases, long stranded, boolean isTrimmedBySize)
+            long changes,
+            long stamp,
+            int recoveries,
+            List<Long> eras,
+            long first,
+            List<Long> bases,
+            long stranded,
+            boolean isTrimmedBySize)
             implements Message {
         public static final long NONE = -1;
 

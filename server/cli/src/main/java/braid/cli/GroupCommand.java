@@ -149,7 +149,8 @@ final class GroupCommand {
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
             if (after.trimmedBySize() != null) {
-                verdict = TailCommand.trimNotice(String.join("' or '", after.feeds()), after.trimmedBySize()) + "\n" + verdict;
+                verdict = TailCommand.trimNotice(String.join("' or '", after.feeds()), after.trimmedBySize()) + "\n"
+                        + verdict;
             }
             output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
         }

@@ -152,7 +152,8 @@ final class KafkaMembersTest extends Story {
         assertThat(syncAsStatic(world.await(sendStaticJoin(old, "any")))).isEqualTo(Errors.NONE);
         String id = offerTo(old);
 
-        assertThat(world.await(sendStaticJoin(kafka, id, "any")).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+        assertThat(world.await(sendStaticJoin(kafka, id, "any")).errorCode())
+                .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
         assertThat(syncAsStatic(joinAsStatic("any"))).isEqualTo(Errors.NONE);
     }
 
@@ -167,13 +168,18 @@ final class KafkaMembersTest extends Story {
     private CompletableFuture<JoinGroupResponseData> sendStaticJoin(SimKafkaClient client, String protocol) {
         return sendStaticJoin(client, "", protocol)
                 .thenCompose(answer -> answer.errorCode() == Errors.MEMBER_ID_REQUIRED.code()
-                        ? client.call(SimNode.kafkaAddressOf(coordinator), staticJoin(answer.memberId(), protocol), 5, JoinGroupResponseData.class)
+                        ? client.call(
+                                SimNode.kafkaAddressOf(coordinator),
+                                staticJoin(answer.memberId(), protocol),
+                                5,
+                                JoinGroupResponseData.class)
                         : CompletableFuture.completedFuture(answer));
     }
 
     private CompletableFuture<JoinGroupResponseData> sendStaticJoin(SimKafkaClient client, String id, String protocol) {
         await(() -> !workers().contains(joined.memberId()));
-        return client.call(SimNode.kafkaAddressOf(coordinator), staticJoin(id, protocol), 5, JoinGroupResponseData.class);
+        return client.call(
+                SimNode.kafkaAddressOf(coordinator), staticJoin(id, protocol), 5, JoinGroupResponseData.class);
     }
 
     private static JoinGroupRequestData staticJoin(String id, String protocol) {

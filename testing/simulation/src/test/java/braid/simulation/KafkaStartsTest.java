@@ -2,8 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.SeekOptions;
 import braid.client.ReadOptions;
+import braid.client.SeekOptions;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.group.GroupRouter;
