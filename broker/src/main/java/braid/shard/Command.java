@@ -54,6 +54,7 @@ public sealed interface Command {
      * @param roomKib the {@link ReplicaRoom} of the leader. It is in the log since all replicas must apply it alike. Older logs
      *     have 0, for no limit
      * @param marks only in a block of idempotent Kafka producers' changes to pinned tables, which has one batch
+     * @param mostSessions the limit that the leader's {@link WriterRoom} sets, or 0 for none
      */
     @Tag(6)
     record Block(
@@ -61,7 +62,9 @@ public sealed interface Command {
             Bytes receipts,
             List<Piece> pieces,
             int roomKib,
-            @Nullable ProducerMarks marks) implements Command {
+            @Nullable ProducerMarks marks,
+            int mostSessions)
+            implements Command {
         static final Fields<Block> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Block block) {
@@ -69,8 +72,9 @@ public sealed interface Command {
                 out.writeSized(block.receipts);
                 Records.writeList(out, Piece.class, block.pieces);
                 out.writeSigned(block.roomKib);
-                if (block.marks != null) {
+                if (block.marks != null || block.mostSessions != WriterRoom.NO_LIMIT) {
                     Records.writeNullable(out, ProducerMarks.class, block.marks);
+                    out.writeSigned(block.mostSessions);
                 }
             }
 
@@ -81,20 +85,25 @@ public sealed interface Command {
                         in.readSized(),
                         Records.readList(in, Piece.class),
                         in.hasRemaining() ? (int) in.readSigned() : 0,
-                        in.hasRemaining() ? Records.readNullable(in, ProducerMarks.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, ProducerMarks.class) : null,
+                        in.hasRemaining() ? (int) in.readSigned() : WriterRoom.NO_LIMIT);
             }
         };
 
         Block(int batches, Bytes receipts, List<Piece> pieces, int roomKib) {
-            this(batches, receipts, pieces, roomKib, null);
+            this(batches, receipts, pieces, roomKib, null, WriterRoom.NO_LIMIT);
         }
 
         Block withMarks(ProducerMarks added) {
-            return new Block(batches, receipts, pieces, roomKib, added);
+            return new Block(batches, receipts, pieces, roomKib, added, mostSessions);
         }
 
         Block withRoom(int kib) {
-            return new Block(batches, receipts, pieces, kib, marks);
+            return new Block(batches, receipts, pieces, kib, marks, mostSessions);
+        }
+
+        Block withMostSessions(int most) {
+            return new Block(batches, receipts, pieces, roomKib, marks, most);
         }
     }
 }

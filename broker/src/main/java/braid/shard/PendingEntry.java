@@ -46,6 +46,7 @@ final class PendingEntry {
     private final long[] cuts;
     private final int compressFrom;
     private final int roomKib;
+    private final int mostSessions;
 
     /** The sessions with a refused batch. Their later ones are out of turn. */
     private @Nullable LongHashSet interrupted;
@@ -60,7 +61,8 @@ final class PendingEntry {
             BatchValidator admission,
             long[] cuts,
             int compressFrom,
-            int roomKib) {
+            int roomKib,
+            int mostSessions) {
         this.writes = writes;
         this.bytes = bytes;
         this.term = term;
@@ -69,6 +71,7 @@ final class PendingEntry {
         this.cuts = cuts;
         this.compressFrom = compressFrom;
         this.roomKib = roomKib;
+        this.mostSessions = mostSessions;
     }
 
     /** Checks, sorts and compresses the fresh batches, on any thread. */
@@ -83,7 +86,7 @@ final class PendingEntry {
                 size += piece.storedBytes() + 32;
             }
             ByteWriter out = new ByteWriter(size);
-            Records.write(out, Command.class, block.withRoom(roomKib));
+            Records.write(out, Command.class, block.withRoom(roomKib).withMostSessions(mostSessions));
             payload = out.view();
         }
         return this;

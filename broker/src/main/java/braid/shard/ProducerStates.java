@@ -29,6 +29,19 @@ final class ProducerStates {
     private static final int FEW_SESSIONS = 256;
 
     private static final long IDLE_STAMPS = Stamps.ofMillis(3_600_000);
+
+    /** For want of memory no session is forgotten sooner after its last batch: its writer may be retrying that, or about to send the next. */
+    private static final long AT_WORK_STAMPS = Stamps.ofMillis(30_000);
+
+    /** About what a session takes besides its receipts. */
+    private static final int SESSION_BYTES = 160;
+
+    /** A receipt is in an array with room for another, and in the last checkpoint. */
+    private static final int COPIES_OF_A_RECEIPT = 3;
+
+    /** So a shard with too many sessions shrinks, but only as far as writers come and go. */
+    private static final int FORGOTTEN_FOR_EACH_NEW = 2;
+
     private static final int MAX_UNACKNOWLEDGED = 4096;
 
     /**
@@ -66,6 +79,9 @@ final class ProducerStates {
     private long uses;
     private boolean byCountOnly;
 
+    /** A mean as of the last window. It is not replicated, and only tells a leader what to put into its blocks. */
+    private int bytesOfEach = SESSION_BYTES;
+
     /** No forgotten session had a batch saved above this stamp. */
     private long forgottenThrough;
 
@@ -79,11 +95,54 @@ final class ProducerStates {
                 receipts.fill(receipt.number, receipt.sequences, 0);
             }
         }
+        weigh();
     }
 
     /** Drops receipts if there are too many. Called at the same entries on every replica. */
     void limitReceipts() {
         limit(Receipts::numbers, MAX_NUMBERS);
+        weigh();
+    }
+
+    /** Returns about what the sessions take, without the receipts that {@link #limitReceiptsTo} may drop. */
+    long bytes() {
+        return (long) byId.size() * bytesOfEach;
+    }
+
+    int bytesOfEach() {
+        return bytesOfEach;
+    }
+
+    private void weigh() {
+        long small = 0;
+        for (ProducerSession session : byId.values()) {
+            small += exceedsShare(session.receipts) ? 0 : session.receipts.bytes();
+        }
+        bytesOfEach = SESSION_BYTES + (int) (COPIES_OF_A_RECEIPT * small / Math.max(1, byId.size()));
+    }
+
+    /** Forgets idle sessions for a new one, if there are so many. Called at the same entries, and with the same number, on every replica. */
+    void makeRoomFor(long id, int most, long now) {
+        for (int i = 0; i < FORGOTTEN_FOR_EACH_NEW && isOneTooMany(id, most) && hasIdle(now); i++) {
+            forgetLeastUsed();
+        }
+    }
+
+    /** Returns whether a batch would open a session for which no other can be forgotten yet. */
+    boolean lacksRoomFor(Batch batch, int most, long now) {
+        return batch.since() >= forgottenThrough && isOneTooMany(batch.session(), most) && !hasIdle(now);
+    }
+
+    private boolean isOneTooMany(long id, int most) {
+        return most != WriterRoom.NO_LIMIT
+                && byId.size() >= Math.max(FEW_SESSIONS, most)
+                && !leastUsed.isEmpty()
+                && !Batch.isPermanent(id)
+                && !byId.containsKey(id);
+    }
+
+    private boolean hasIdle(long now) {
+        return now - leastUsedSession().receipts.lastStamp() >= AT_WORK_STAMPS;
     }
 
     /** Drops receipts if those that may be dropped take more memory than this. Called at the same entries, and with the same size, on every replica. */
@@ -254,17 +313,25 @@ final class ProducerStates {
 
     private void forgetIdle(long now) {
         while (byId.size() >= FEW_SESSIONS && !leastUsed.isEmpty()) {
-            ProducerSession session = leastUsed.element();
-            if (session.useWhenQueued < session.lastUse) {
-                queue(leastUsed.remove());
-            } else if (byId.size() < MAX_SESSIONS
-                    && (byCountOnly || now - session.receipts.lastStamp() < IDLE_STAMPS)) {
+            if (byId.size() < MAX_SESSIONS
+                    && (byCountOnly || now - leastUsedSession().receipts.lastStamp() < IDLE_STAMPS)) {
                 return;
-            } else {
-                forgottenThrough = Math.max(forgottenThrough, session.receipts.lastStamp());
-                byId.remove(leastUsed.remove().id);
             }
+            forgetLeastUsed();
         }
+    }
+
+    private ProducerSession leastUsedSession() {
+        while (leastUsed.element().useWhenQueued < leastUsed.element().lastUse) {
+            queue(leastUsed.remove());
+        }
+        return leastUsed.element();
+    }
+
+    private void forgetLeastUsed() {
+        forgottenThrough =
+                Math.max(forgottenThrough, leastUsedSession().receipts.lastStamp());
+        byId.remove(leastUsed.remove().id);
     }
 
     private static @Nullable Ack refusalUnlessNext(Batch batch, long last) {

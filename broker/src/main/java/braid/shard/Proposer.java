@@ -150,6 +150,9 @@ final class Proposer {
             writes.add(write);
             // The order is decided here, and others may have passed the batch at the gate.
             write.refusal = LogEntrance.refusalOf(shard, leading.context.catalog(), write.batch, now);
+            if (write.refusal == null) {
+                write.refusal = shard.writerRoom().refusalOf(shard, write.batch);
+            }
             write.fresh = write.refusal == null && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
@@ -167,7 +170,8 @@ final class Proposer {
                 leading.admission(),
                 shard.logs().watchedBounds(),
                 leading.compressFrom(),
-                shard.room().kib());
+                shard.room().kib(),
+                shard.writerRoom().mostSessionsOf(shard));
     }
 
     void propose(PendingEntry draft) {

@@ -27,13 +27,11 @@ final class Sequencer {
     private int[] starts = new int[0];
 
     void apply(long stamp, Block block, ProducerStates sessions, Logs logs) {
-        apply(
-                stamp,
-                block,
-                logs,
-                (i, head, kept, count) -> sessions.save(
-                                head.session, head.number, head.acknowledged, stamp, head.checksum, count)
-                        .fill(head.number, kept, 0));
+        apply(stamp, block, logs, (i, head, kept, count) -> {
+            sessions.makeRoomFor(head.session, block.mostSessions(), stamp);
+            sessions.save(head.session, head.number, head.acknowledged, stamp, head.checksum, count)
+                    .fill(head.number, kept, 0);
+        });
     }
 
     /** Applies batches from which no leader has dropped the repeats. They stay raw, so their window comes out as it did. */

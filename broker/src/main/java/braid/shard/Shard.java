@@ -347,6 +347,10 @@ public final class Shard implements StateMachine {
         return room;
     }
 
+    WriterRoom writerRoom() {
+        return shards.writerRoom;
+    }
+
     EraStart eraStart() {
         return eraStart;
     }

@@ -77,6 +77,7 @@ public final class Shards {
     final LeaderRounds leading;
     final WriteRate writeRate;
     final HistoryRate historyRate;
+    final WriterRoom writerRoom = new WriterRoom(this);
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;

@@ -44,12 +44,14 @@ public enum HeapShare {
 
     /** The indexes of all replicas' open windows, those of their last durable ones, and their writers' receipts. */
     REPLICAS(16 / 3.0, 16 / 3.0),
+    /** The writers that all replicas remember. It shrinks, though a forgotten writer gets a final error: only idle ones go. */
+    WRITERS(4, 32),
     /** The indexes of windows that are on their way to the disk. */
     WAITING_INDEXES(8, 256),
     LOGS_AFTER_CHECKPOINTS(8, 256),
     /** The log that waits for this node's own checkpoints. */
     OVERDUE_LOGS(8, 128),
-    /** The log that leaders keep for followers that are behind. */
+    /** The log that replicas keep before their checkpoints, for others that are or may be behind. */
     KEPT_LOGS(4, 64);
 
     /** Shares begin to shrink when this much of the heap is in use. */

@@ -142,12 +142,17 @@ public final class Raft {
                 election().tick();
             }
         }
-        log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), self.budgets.slackBytes());
+        keepSpareAtMost(self.budgets.slackBytes());
+    }
+
+    /** Frees the log before the checkpoint down to a size, as far as no follower needs it. */
+    public void keepSpareAtMost(long bytes) {
+        log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), bytes);
     }
 
     /** Frees the log before the checkpoint down to a size, whoever needs it. Such a follower gets the checkpoint. */
     public void keepAtMost(long bytes) {
-        log.forget(Long.MAX_VALUE, Math.max(bytes, self.budgets.slackBytes()));
+        log.forget(Long.MAX_VALUE, bytes);
     }
 
     /** While held back, a follower tells of no more that it has saved. Its leader then soon stops sending. */

@@ -23,19 +23,37 @@ final class LogMemory {
     }
 
     void tick(List<HostedReplica> replicas) {
-        long kept = 0;
         long overdue = 0;
         for (HostedReplica replica : replicas) {
-            kept += replica.raft().log().bytesBeforeCheckpoint();
             overdue += replica.overdueBytes();
         }
         backedUp = overdue > HeapShare.OVERDUE_LOGS.of(heap);
-        long keptLimit = HeapShare.KEPT_LOGS.of(heap);
         for (HostedReplica replica : replicas) {
-            if (kept > keptLimit) {
-                replica.raft().keepAtMost(keptLimit / replicas.size());
-            }
             replica.raft().holdBack(backedUp && replica.overdueBytes() > 0);
         }
+        limitKept(replicas, HeapShare.KEPT_LOGS.of(heap));
+    }
+
+    /** What is kept just in case goes first. The shards whose followers need more share the rest. */
+    private static void limitKept(List<HostedReplica> replicas, long limit) {
+        if (keptBy(replicas) <= limit) {
+            return;
+        }
+        long spare = limit / 2 / replicas.size();
+        replicas.forEach(replica -> replica.raft().keepSpareAtMost(spare));
+        if (keptBy(replicas) <= limit) {
+            return;
+        }
+        List<HostedReplica> needy = replicas.stream()
+                .filter(replica -> replica.raft().log().bytesBeforeCheckpoint() > spare)
+                .toList();
+        long each = (limit - spare * (replicas.size() - needy.size())) / needy.size();
+        needy.forEach(replica -> replica.raft().keepAtMost(each));
+    }
+
+    private static long keptBy(List<HostedReplica> replicas) {
+        return replicas.stream()
+                .mapToLong(replica -> replica.raft().log().bytesBeforeCheckpoint())
+                .sum();
     }
 }

@@ -5,6 +5,9 @@ import static braid.replication.Cluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.host.Loop;
+import braid.raft.Budgets;
+import braid.raft.RaftLog;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +45,24 @@ class LogMemoryTest {
         cluster.awaitAgreement();
 
         assertThat(cluster.ledger(C).restores == 0).as("caught up from the log").isEqualTo(kept);
+    }
+
+    @Test
+    void theLogThatIsKeptJustInCaseFitsTheHeapToo() {
+        int heapBytes = 400_000;
+        cluster.budgets = new Budgets(2 << 10, 1 << 20);
+        IntStream.range(0, 3).forEach(node -> cluster.host(node).setHeapBytes(heapBytes));
+        cluster.found(3);
+
+        writeFor(1_000, 5_000);
+        cluster.awaitAgreement();
+        cluster.run(1_000);
+
+        for (int node = 0; node < 3; node++) {
+            RaftLog log = ((HostedReplica) cluster.ledger(node).replica).raft().log();
+            assertThat(log.bytesBeforeCheckpoint()).isBetween(heapBytes / 10L, heapBytes / 4L);
+            assertThat(cluster.ledger(node).restores).isZero();
+        }
     }
 
     private void writeFor(int entryBytes, long millis) {
