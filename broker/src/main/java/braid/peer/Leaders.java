@@ -46,12 +46,14 @@ public final class Leaders {
     private final Map<Integer, Integer> guesses = new HashMap<>();
     private final Map<Integer, Detour> detours = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
+    private final SlowLeaders slowLeaders;
     private int openCalls;
 
-    public Leaders(Loop loop, Catalog catalog, Peers peers) {
+    public Leaders(Loop loop, Catalog catalog, Peers peers, int self) {
         this.loop = loop;
         this.catalog = catalog;
         this.peers = peers;
+        this.slowLeaders = new SlowLeaders(loop, catalog, peers, self, guesses);
     }
 
     /** Lets other nodes make their detours through this one, and keeps a quarter of the calls for clients that ask little. */
@@ -98,7 +100,7 @@ public final class Leaders {
     }
 
     public void learn(int shard, int leader) {
-        guesses.put(shard, leader);
+        slowLeaders.learn(shard, leader);
     }
 
     /** Moves on to the next replica, unless the guess has moved on since this node was tried. */

@@ -85,7 +85,7 @@ public final class Node {
                 dispatcher,
                 catalog,
                 peers,
-                new Leaders(loop, catalog, peers),
+                new Leaders(loop, catalog, peers, config.id()),
                 new ClockJudge(loop, catalog, peers, config.id()),
                 beat,
                 rounds,

@@ -285,7 +285,8 @@ public final class Link {
         liveness.check();
     }
 
-    void doubt(String why) {
+    /** Tells those who wait on this link to take another way. */
+    public void doubt(String why) {
         BraidException reason = unavailable(why);
         LOG.debug("Link doubted: {}", reason.getMessage());
         List.copyOf(doubtListeners).forEach(callback -> callback.accept(reason));

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.link.LinkProtocol.Signal;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.shard.ShardProtocol.ReadSessionStart;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that is slow but alive. */
 final class SlowNodesTest extends Story {
@@ -53,6 +58,79 @@ final class SlowNodesTest extends Story {
         assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(20))).isLessThan(Duration.ofMillis(300));
         assertThat(avoided()).isEmpty();
         assertThat(leaderOf(5)).isSameAs(slow);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void aProxyFindsTheNextLeaderThoughTheRefusalsOfTheSlowOneAreQueued(int shard) {
+        assertThat(callsPastAQueueingLeaderOf(shard)).containsOnly(true);
+    }
+
+    /** It learns late that the node is slow. */
+    @ExpectedToFail
+    void soDoesOneThatGetsItsCatalogFromTheSlowNode() {
+        assertThat(callsPastAQueueingLeaderOf(4)).as(ExpectedToFail.SYMPTOM).containsOnly(true);
+    }
+
+    /** The leader's pings get through, as on a narrow link, where all else waits behind pages. Returns which calls were answered. */
+    private List<Boolean> callsPastAQueueingLeaderOf(int shard) {
+        start(new Plan(6, 12, Policy.DEFAULT, Tuning.DEFAULT), 1_200, 8);
+        stopwatch = new Stopwatch(this, 12, 0);
+        pass(11);
+        SimNode slow = leaderOf(shard);
+        List<Integer> replicas = slow.node().context().catalog().replicasOf(shard);
+        List<SimNode> strangers = cluster.nodes.stream()
+                .filter(node -> !replicas.contains(node.id()))
+                .toList();
+        strangers.forEach(node -> world.await(sessionStart(node, shard)));
+        begin(Ailment.DELAYED, slow);
+        network.intercept((from, to, envelope, forward) -> {
+            boolean isQueued = from.equals(slow.name())
+                    && strangers.stream().anyMatch(node -> node.name().equals(to))
+                    && !(envelope.message() instanceof Signal);
+            forward.accept(envelope, isQueued ? 6_000_000 : 0);
+        });
+        var calls = strangers.stream().map(node -> sessionStart(node, shard)).toList();
+
+        assertThat(stopwatch.longestWaitIn(Duration.ofMillis(2_900))).isLessThan(Duration.ofMillis(2_500));
+        List<Boolean> answered = calls.stream()
+                .map(call -> call.isDone() && !call.isCompletedExceptionally())
+                .toList();
+        network.intercept(null);
+        pass(7);
+        return answered;
+    }
+
+    private static CompletableFuture<?> sessionStart(SimNode node, int shard) {
+        return node.node().context().leaders().call(new ReadSessionStart(shard));
+    }
+
+    /** The word to move waits behind their pages. */
+    @ExpectedToFail
+    void readersOfLargeValuesLeaveARelayWhoseLinkIsNarrow() {
+        start(new Plan(6, 12, Policy.DEFAULT, Tuning.DEFAULT), 1_200, 8);
+        stopwatch = new Stopwatch(this, 3, 3);
+        pass(11);
+        ailing = true;
+        flood(new SimWriter(cluster), world.noise(5_000));
+        pass(1);
+        SimNode relay = cluster.nodes.stream()
+                .max(Comparator.comparingLong(node -> node.counter("delivered_bytes_total")))
+                .orElseThrow();
+        network.hinder(relay.name(), 0, 500_000);
+
+        Duration longest = stopwatch.longestWaitIn(Duration.ofSeconds(7));
+
+        heal(relay);
+        pass(5);
+        assertThat(longest).as(ExpectedToFail.SYMPTOM).isLessThan(Duration.ofSeconds(3));
+    }
+
+    private void flood(SimWriter heavy, String value) {
+        if (ailing) {
+            heavy.write(orders, "heavy" + world.random().nextInt(), value);
+            world.schedule(3_000, () -> flood(heavy, value));
+        }
     }
 
     @Test
