@@ -84,6 +84,9 @@ final class DateShifter {
     private CompletableFuture<Done> redate(Shard own, long stamp) {
         if (!needsShift(stamp, 0)) {
             return completedFuture(new Done());
+        } else if (context.catalog().shards() == 0) { // It was recovered from a copy that old.
+            return CompletableFuture.failedFuture(
+                    new BraidException(ErrorCode.UNAVAILABLE, "The catalog does not know its shards yet."));
         }
         return mostAheadMillis()
                 .thenCompose(ahead -> !needsShift(stamp, ahead)
