@@ -27,7 +27,7 @@ public enum Promise {
     RECOVERY("After a forced recovery, a cursor past the loss fails and one before it resumes"),
     LOSS_IS_TOLD("A reader of changes that were given up gets an error, and no later change"),
     OLDER_CURSORS("No cursor from before or after a span that was given up fails"),
-    STAYS_LOST("A lost write is not saved again, and the library tells its writer"),
+    STAYS_LOST("A lost write is not saved again, and its writer is told"),
     ACCESS("Only a live token with the right can read or write"),
     BAD_CURSOR("A damaged cursor, or one of another feed, stream or cluster, is an error"),
     LIMITS("The largest key and value come back whole, and larger ones are refused"),

@@ -128,7 +128,8 @@ final class ReadCheck {
     /** Shards that lost nothing go on until the recovery, and so may a stream that has only their partitions by then. */
     private boolean isFromAfterLoss(Got got) {
         boolean lostSome = lossyPartitions.contains(List.of(got.content().table(), got.partition()));
-        return givenUp.savedAt(got.time()) > (lostSome ? givenUp.until() : givenUp.over());
+        return givenUp.savedAt(got.time()) > (lostSome ? givenUp.until() : givenUp.over())
+                || history.sentAt(got.content().id()) > givenUp.done();
     }
 
     /** Counts the changes that are owed before this index. The count is negative for a repeat. */

@@ -10,6 +10,7 @@ import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -28,6 +29,9 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
     private static final int MOST_LAG_MILLIS = 3_000;
 
     private static final int TICK_SLACK_MILLIS = 100;
+
+    /** How long writes may go on failing once the cluster is healthy again. */
+    private static final Duration FAILING = Duration.ofSeconds(15);
 
     long recoverFromFollower() {
         return recoverFrom(1 + random.nextInt(2), false);
@@ -61,7 +65,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         }
         bringBack(dead);
         faults.heal();
-        end(false, from, from, until, commanded);
+        end(false, from, from, until, commanded, commanded);
         recordSpared(Set.of());
         return began;
     }
@@ -119,6 +123,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
             }
             commanded = scene.now();
         }
+        long done = commanded;
         for (ShardStatus shard : shards) {
             boolean isStuck = shard.replicas().containsAll(peers);
             if (atOnce && isStuck != recovered.contains(shard.shard())) {
@@ -131,6 +136,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);
                 commanded = commanded == until && shard.shard() >= 0 ? scene.now() : commanded;
+                done = scene.now();
                 recovered.add(shard.shard());
                 // An operator recovers shards one at a time, and clients' timeouts fall between the commands.
                 Scene.sleep(random.nextInt(GAP_MILLIS));
@@ -141,7 +147,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         bringBack(peers.get(1 - emptied));
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
-        end(false, from, from, until, commanded);
+        end(false, from, from, until, commanded, done);
         recordSpared(recovered);
         return began;
     }
@@ -187,7 +193,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         all.forEach(node -> cluster.nameRestore(node, "audit-" + began));
         acceptTokensInTime();
         faults.heal();
-        end(true, complete, from, until, until);
+        end(true, complete, from, until, until, until);
         return began;
     }
 
@@ -210,17 +216,17 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
         return middle;
     }
 
-    private void end(boolean restore, long complete, long from, long until, long commanded) {
+    private void end(boolean restore, long complete, long from, long until, long commanded, long done) {
         scene.step("healthy again");
         // A writer learns of the loss when it next writes to each shard, and a Kafka producer over several batches.
-        Scene.await(AuditRun.PATIENCE, () -> {
+        Scene.await(FAILING, () -> {
             int failures = scene.failures.get();
             Scene.sleep(GAP_MILLIS);
             scene.awaitAnswers(AuditRun.PATIENCE);
             return scene.failures.get() == failures;
         });
         scene.retrying("accept new groups", () -> faults.ask(Admin::acceptNewGroups));
-        scene.lost(restore, complete, from, until, commanded);
+        scene.lost(restore, complete, from, until, commanded, done);
         resumeKafkaGroups();
     }
 

@@ -256,8 +256,8 @@ final class Scene {
     }
 
     /** Records a loss that is over now. Readers are no longer waited for to get what came before. */
-    void lost(boolean restore, long complete, long from, long until, long commanded) {
-        recorder.add(new Loss(restore, complete, from, until, commanded, now()));
+    void lost(boolean restore, long complete, long from, long until, long commanded, long done) {
+        recorder.add(new Loss(restore, complete, from, until, commanded, done, now()));
         owed.clear();
     }
 

@@ -149,8 +149,10 @@ public sealed interface Event {
      *
      * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
      * @param commanded when the first shard had been recovered. Nothing had been given up until then.
+     * @param done when the last had been
      */
-    record Loss(boolean restore, long complete, long from, long until, long commanded, long over) implements Event {}
+    record Loss(boolean restore, long complete, long from, long until, long commanded, long done, long over)
+            implements Event {}
 
     /** These partitions are on shards that were not recovered by force, so the loss takes nothing from them. */
     record Spared(String table, Set<Integer> partitions) implements Event {}

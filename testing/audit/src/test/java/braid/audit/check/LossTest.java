@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants faults in the record of a loss, which spans the seconds from 10 to 20 and is over at 30. */
 final class LossTest {
@@ -47,7 +50,7 @@ final class LossTest {
         record.open(0, "kafka", Role.FOLLOWER, "");
         record.deliver("kafka", TOPIC, FIRST, SECOND, SPARED, LOST);
         record.stop(25_000, "kafka", WHOLE, KAFKA_REFUSAL);
-        record.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 30_000));
+        record.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 26_000, 30_000));
     }
 
     @Test
@@ -80,6 +83,7 @@ final class LossTest {
     void aLostWriteMayBeAcknowledgedUntilItsShardIsRecovered() {
         record.events.add(new Sent(19_000, "kafka", new Change(9, 0, 0, 0).content(), 0));
         record.events.add(new Acknowledged(24_000, 9, UNKNOWN, UNKNOWN));
+        fail("kafka", new Change(10, 0, 24_500, 0), 25_000, "INVALID_PRODUCER_EPOCH");
         assertBreaks();
         record.events.add(new Acknowledged(24_001, 9, UNKNOWN, UNKNOWN));
         record.assertBreaks(Promise.SAVED_ONCE);
@@ -112,7 +116,7 @@ final class LossTest {
         record.events.removeIf(event -> event instanceof Acknowledged answer && answer.id() == NEW.id());
         record.events.add(new Acknowledged(NEW.time(), NEW.id(), UNKNOWN, UNKNOWN));
         record.events.replaceAll(
-                event -> event instanceof Loss ? new Loss(true, 10_000, 10_000, 20_000, 20_000, 30_000) : event);
+                event -> event instanceof Loss ? new Loss(true, 10_000, 10_000, 20_000, 20_000, 20_000, 30_000) : event);
         List<Event> sound = List.copyOf(record.events);
 
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, held, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));
@@ -134,10 +138,24 @@ final class LossTest {
         record.assertBreaks(Promise.STAYS_LOST, Promise.TIMES);
     }
 
-    @Test
-    void theLibraryDoesNotTellItsWriter() {
-        record.write("native-2", new Change(9, 5, 16_000, 4));
+    @ParameterizedTest
+    @ValueSource(strings = {"native-2", "http", "kafka"})
+    void aWriterIsNotTold(String writer) {
+        record.write(writer, new Change(9, 5, 16_000, 4));
         assertBreaks(Promise.STAYS_LOST);
+    }
+
+    @Test
+    void aWriterIsToldOnlyAfterItsNextAcknowledgement() {
+        record.events.removeIf(Failed.class::isInstance);
+        record.events.add(new Failed(NEW.time() + 11, REFUSED.id(), "WRITER_FORGOTTEN"));
+        assertBreaks(Promise.STAYS_LOST);
+    }
+
+    @Test
+    void aProducerGetsAnotherError() {
+        fail("kafka", new Change(9, 0, 19_000, 0), 25_000, "OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertBreaks(Promise.NO_TROUBLE);
     }
 
     @Test
@@ -148,7 +166,7 @@ final class LossTest {
 
     @Test
     void aProducerStillFailsAfterwards() {
-        fail("kafka", new Change(9, 0, 31_000, 0), 32_000, "OUT_OF_ORDER_SEQUENCE_NUMBER");
+        fail("kafka", new Change(9, 0, 31_000, 0), 32_000, "INVALID_PRODUCER_EPOCH");
         assertBreaks(Promise.NO_TROUBLE);
     }
 
@@ -178,12 +196,28 @@ final class LossTest {
         Change early = new Change(9, 4, 22_000, JUMP + 3);
         Change later = new Change(10, 5, 40_000, JUMP + 4);
         record.events.removeIf(event -> event.toString().contains("id=" + NEW.id()));
-        record.write("native", early, later);
+        record.write("other", early, later);
         record.open(0, "late", Role.EXACT, "");
         record.deliver("late", WHOLE, FIRST, SECOND, SPARED, LOST, early);
         record.stop(25_000, "late", WHOLE, UNSAFE);
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, early, later);
         record.assertBreaks(Promise.LOSS_IS_TOLD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25000, false", "27000, true"})
+    void aFollowerGetsAChangeOfASoundPartitionOnlyUntilTheRecoveryIsDone(long time, boolean isTooLate) {
+        Change sound = new Change(9, 4, time, JUMP + 3);
+        record.events.removeIf(event -> event.toString().contains("id=" + NEW.id()));
+        record.events.replaceAll(event -> event instanceof Acknowledged answer && answer.id() == LOST.id()
+                ? new Acknowledged(answer.at(), answer.id(), 8, 1)
+                : event);
+        record.write("other", sound);
+        record.open(0, "late", Role.EXACT, "");
+        record.deliver("late", WHOLE, FIRST, SECOND, SPARED, LOST, sound);
+        record.stop(28_000, "late", WHOLE, UNSAFE);
+        record.keep(AFTERWARDS, FIRST, SECOND, SPARED, sound);
+        record.assertBreaks(isTooLate ? new Promise[] {Promise.LOSS_IS_TOLD} : new Promise[0]);
     }
 
     @Test
@@ -218,7 +252,7 @@ final class LossTest {
         Change spared = new Change(2, 4, 11_000, 3);
         Change next = new Change(5, 5, 40_000, JUMP + 4);
         TestingRecord other = new TestingRecord();
-        other.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 30_000));
+        other.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 26_000, 30_000));
         other.write("kafka", FIRST, SECOND, next);
         other.write("http-1", uncommitted);
         other.write("http-2", spared);
