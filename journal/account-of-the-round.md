@@ -13,10 +13,10 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | | Fixed | In part | Open | Not reproduced | Shown to be unfixable | Not reached |
 | --- | --- | --- | --- | --- | --- | --- |
 | Scripts | 100 | 5 | 5 | 0 | 1 | 0 |
-| Seeds of 0.6.0 | 10 | 0 | 0 | 0 | 0 | 1 |
+| Seeds of 0.6.0 | 11 | 0 | 0 | 0 | 0 | 0 |
 | What the journal admitted | 13 | 7 | 16 | 0 | 5 | 34 |
 | What the manual admitted | 8 | 13 | 8 | 0 | 4 | 12 |
-| Checks that were eased | 4 | 3 | 1 | 0 | 0 | 13 |
+| Checks that were eased | 8 | 6 | 4 | 3 | 0 | 0 |
 | Leads from the code | 17 | 6 | 0 | 3 | 0 | 2 |
 | The work that CI refused | 4 | 2 | 0 | 1 | 0 | 0 |
 
@@ -118,7 +118,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | 51018405 | fixed | [lost-stream-was-not-found](bugs/lost-stream-was-not-found.md) |
 | 9005636 | fixed | [kafka-earliest-trusted-stamps-for-age](bugs/kafka-earliest-trusted-stamps-for-age.md) |
 | 51000121, 51019393, 51002338 | fixed | [empty-node-never-joined](bugs/empty-node-never-joined.md) |
-| 51007056 | not reached | Not traced. [unformed-catalog-asked-no-shard](bugs/unformed-catalog-asked-no-shard.md) fixes a seed with the same story and end. |
+| 51007056 | fixed | [unformed-catalog-asked-no-shard](bugs/unformed-catalog-asked-no-shard.md). Traced. |
 | 9002331 | fixed | [recovery-heard-of-while-stopping](bugs/recovery-heard-of-while-stopping.md) |
 | 51002233 | fixed | [lost-group-was-called-new](bugs/lost-group-was-called-new.md): the message was wrong, and the checker now accepts the code. |
 | 51002147 | fixed | The checker's fault. `SimHttpTeam` now looks for a second worker at the answer too. |
@@ -208,14 +208,16 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | --- | --- | --- |
 | EA1 | open | It stays while its cause does: [unnamed-rollbacks](unnamed-rollbacks.md). |
 | EA2 | in part | [commit-beyond-the-end-stood](bugs/commit-beyond-the-end-stood.md) made `KafkaStartsTest` strict. The other limits now have expected failures. |
-| EA7 | not reached | `StopCheck` has become looser: [changed-tests](changed-tests.md). |
+| EA7, EA16, EA19 | open | They stay while their causes do, which are listed: [changed-tests](changed-tests.md#the-eased-checks-once-more), as for the last three rows. |
 | EA9 | fixed | [lean-credit-had-no-sum](bugs/lean-credit-had-no-sum.md) |
 | EA10 | fixed | [burst-of-groups-passed-the-room](bugs/burst-of-groups-passed-the-room.md) |
 | EA11 | fixed | [java-producer-failed-too-many-batches](bugs/java-producer-failed-too-many-batches.md) |
 | EA12 | in part | `WorkersErrorsTest.theFirstPageWithRoomHasTheExpiryOfAStreamThatIsSlower`. See DC42. |
 | EA14 | fixed | [lost-group-was-called-new](bugs/lost-group-was-called-new.md) |
 | EA8 | in part | Strict for Kafka groups and teams with their own cursors, but not tried against a planted fault. The library's team keeps its excuse. |
-| EA3, EA4, EA5, EA6, EA13, EA15, EA16, EA17, EA18, EA19, EA20, EA21 | not reached | Nothing |
+| EA3, EA5, EA6, EA15 | fixed | The audit's were tried on earlier records. |
+| EA18, EA20, EA21 | in part | A kept record's offset is listed. Scripts that depend on timing still need show nothing. One of five tests is stricter. |
+| EA4, EA13, EA17 | not reproduced | Unchanged: read again, they let nothing pass that a promise forbids. |
 
 ## Leads from the code
 

@@ -23,4 +23,4 @@ An only voter also listens for 1 s, and fetches the catalog of any caller that i
 **Cost.** A round trip, or about 1 s if a node is silent, after such a silence. One node's restart beside two sound ones, and a failover, ask nobody. A single node restarts 1 s later.
 It replaced the survivor's own check of the founders.
 
-**Tests.** `SlowSurvivorTest`. All six runs were seen to fail without the fix. The fixer ran it only in the simulation. What is left is in [lookalikes](lookalikes.md).
+**Tests.** `SlowSurvivorTest`. All six runs were seen to fail without the fix. `evenIfThePauseCameWhileItWasAskingAround` loses writes if a round older than 2 s counts. The fixer ran it only in the simulation. What is left is in [lookalikes](lookalikes.md).

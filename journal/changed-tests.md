@@ -360,7 +360,7 @@ Each was read, and no refutation was built.
 
 ## Review of the round's last session
 
-A model that wrote none of these changes read every hunk that removes a line of a test, a checker or a fault model. It ran an earlier form only where a row says so. Changes that are not listed are mechanical or stricter. Nobody has checked its own repairs.
+A model that wrote none of these changes read every hunk that removes a line of a test, a checker or a fault model. It ran an earlier form only where a row says so. Changes that are not listed are mechanical or stricter. Its own repairs are checked [below](#second-reading-of-the-last-repairs).
 
 | Test or check | Verdict |
 | --- | --- |
@@ -392,3 +392,38 @@ A model that wrote none of these changes read every hunk that removes a line of 
 | [Damage in the last 0.25 s](bugs/power-cut-hid-damage.md), [a lost refusal](bugs/refusal-lost-before-a-new-epoch.md), [a null sequence](bugs/late-retry-lacks-sequence-numbers.md), [trims without the catalog](bugs/trimmed-by-stale-settings.md), [Kafka's `earliest` under a size limit](bugs/earliest-was-silent-about-size.md) | **Costs, not proofs.** Each names a fix that was not built. |
 | [A spread key](bugs/spread-key-unnoticed.md), [a plain producer beside a dead shard](bugs/plain-producer-stalled-beside-a-dead-shard.md) | They hold for bounded state, and for one connection. A guard in the shards, and a broker for each shard, are left to try. |
 | [A backfill](bugs/backfill-changed-places.md), [a group with no commit](bugs/group-without-a-commit-skipped.md), [a revived certificate](bugs/restore-revived-an-ended-certificate.md) | They hold. |
+
+## Second reading of the last repairs
+
+A model that wrote none of these changes read them.
+
+| Test or model | Verdict |
+| --- | --- |
+| `SlowUplink` | Stricter than the form before it, and right. Every busy rival now costs something, and one with over 0.5 ms left costs what it did in 0.6.0. Only a rival that ends sooner costs less than then, and it cannot take more of the link than it has left. |
+| `LateAtTheGateTest`, `StarvedPartitionsTest` | Stricter. The first limit and the first delay are back. The patience of 30 s is a stock client's. |
+| `PinnedTablesTest` | Stricter. A lost record or a refused fetch no longer passes for the symptom. |
+| The command line's `FuzzTest` | As strict. Only a secured run skips a frame, and only one that decodes as a whole `RecordRestore`, which that run never made on purpose. Unreadable frames are still sent, and plain runs send all. So no secured run fuzzes that request. |
+| `MirrorMakerTest` | As strict. All five uses of that producer write to Apache Kafka. The copy must equal a source that is first seen to have all 2,000 records. The cause of the failure is still only inferred. |
+
+## The eased checks, once more
+
+The ids are those of [the account](account-of-the-round.md#checks-that-were-eased). No second reader has seen these changes.
+The audit's were tried on planted faults in `LossTest`, and on five earlier records of real losses, which pass.
+
+| Check | What was done |
+| --- | --- |
+| EA3, `ReadCheck` | **Stricter.** A reader of lost changes may get no write, of any partition, that was sent after the last recovery command was answered. In one record that took 27 s off the excuse. |
+| EA4, `GivenUp.mayHaveLost` | Unchanged, and no wider than the promise: nothing is given up before the first recovery. In four records no lost write was acknowledged that late. |
+| EA5, `AnswerCheck` | **Stricter.** Writers of all three protocols must be told, and before a write is acknowledged that was saved after the loss in a partition where they lost one. The first form also counted writes from before the loss, and was wrong: librdkafka sends one table partition's keys to several of Kafka's, which have no common order. |
+| EA6, `LossScenarios`, `AnswerCheck` | **Stricter.** Kafka's error must be the manual's, and no write may fail 15 s after the cluster is healthy. In the records the last was sent 3 s after. The audit cannot count batches, which `KafkaProducersTest` does. |
+| EA7, `StopCheck` | Unchanged, since its cause stays. It is now a known issue. The two tests that demanded the needless stop and errors are expected failures, so they still notice if those end. |
+| EA13, `StandingGroup` | Unchanged. Its one worker has every stream, so a trimmed later change of the feed is what the promise calls expired. |
+| EA15, `RivalHistories` | **The excuse is gone.** None of 2,500 runs with two recoveries needed it. They found [another bug](bugs/unformed-catalog-shifted-no-shard.md). |
+| EA16, `Relocation` | Unchanged. That both stop is a known issue with an expected failure. An old process that nobody has replaced breaks no promise. |
+| EA17, `Loss.isNewTo` | Unchanged. It excuses a write only if no shard in which the reader differs had been recovered when it was sent, and until then the reader has lost nothing. |
+| EA18, `SimKafkaConsumer`, `PartitionReading` | **Stricter.** A jump, and an earliest offset other than 0, must be 10<sup>13</sup> or more. The higher offset of a kept record is a known issue. |
+| EA19 | Keys in different partitions are now a known issue with an expected failure, and the promise covers feeds again. `LingeringTest` still pins the bound on exited producers, whose effect is listed. |
+| EA20 | `FloodsTest` has the wide flood on real nodes. **Six scripts are back:** kafkajs, a spread key, Streams' backfill, an unnamed rollback, two close failures, and a recovery beside a majority. Each showed its bug once, and passed its control. The backfill now names a hashed table, since Kafka's new topics are pinned. Three more are of fixed bugs, and stay deleted. |
+| EA21 | `FencesTest` is **stricter:** the node must save its copy by itself. The other four are unchanged. `CutFollowersTest` and `TickTest` bound nothing that is promised, `ReaderLimitsTest` only orders its cases, and the cut file is Connect's own fault. |
+| 0.5.0's revocation in 60 s | Now a known issue with an expected failure. |
+| 0.5.0's others | Groups are EA7, jumps EA18 and the flood EA20. The 48 MiB and the left-out seeds were mended before. Kafka's `earliest` under a size limit, the slow stream's expiry, unnamed rollbacks, mirrors and joins are known issues with expected failures. A start's stamp may still follow any dating. |

@@ -13,6 +13,6 @@
 The fix's first form missed a restore that lost the very record it read again, since that offset leads across the gap. A trial with a real restore showed it.
 The copy now asks for its own offset then: `aRestoreThatLosesItsLastRecordStopsTheCopyUntilANewSnapshot`.
 A tester then found that a new file, or one that was behind, read across that gap in silence. The copy now stops at any jump of offsets that no snapshot has followed.
-A jump shows only with the next record, so until then such a file is still not told, unless its group is stopped.
+A jump shows only with the next record, so until then such a file is still not told, unless its group is stopped. `aNewCopyOfAQuietTableStopsAfterARestore` is expected to fail.
 
 The scripts that first showed it passed at least three times each, and their controls once.

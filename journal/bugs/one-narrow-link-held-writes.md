@@ -6,4 +6,4 @@
 
 **Cause.** Not confirmed, and no fix was tried.
 
-**Test.** None. One simulated try, with that load from the library and 2 Mbit/s for 20 s, had no wait of 3 s.
+**Test.** The script `one-narrow-link-holds-writes`, which is listed as `sometimes`. In its one run a small HTTP write waited 4.3 s, and in its control 0.1 s. One simulated try, with that load from the library and 2 Mbit/s for 20 s, had no wait of 3 s.

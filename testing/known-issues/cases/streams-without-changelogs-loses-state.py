@@ -9,7 +9,7 @@ for topic in 'sales', 'customers', 'results':
     kafka.create(c, topic, 6)
 sender = kafka.producer(c)
 kafka.send(sender, 'customers', kafka.keyed(keys('c', 1000), 'name'))
-instance = lambda folder: java('Shop.java', c.kafka(), folder, classpath=jars('kafka'))
+instance = lambda folder: java('Shop.java', c.kafka(), 'join', folder, classpath=jars('kafka'))
 
 
 def unmatched(round):

@@ -3,13 +3,13 @@ package braid.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.model.ErrorCode;
-import braid.model.Stamps;
-import braid.shard.DateProtocol.Redate;
 import braid.catalog.Schema;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.shard.DateProtocol.Redate;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;

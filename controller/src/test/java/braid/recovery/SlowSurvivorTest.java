@@ -71,11 +71,33 @@ class SlowSurvivorTest {
 
     @Test
     void norDoesAnOnlyVoterThatWasPaused() {
+        leaveOnlyNodeZero();
+
+        assertItLosesNoWriteAfterAPause();
+    }
+
+    /** Before the second pause node 2 was down, and node 1 had yet to be found silent. */
+    @Test
+    void evenIfThePauseCameWhileItWasAskingAround() {
+        leaveOnlyNodeZero();
+        cluster.world.network().isolate("db1");
+        cluster.host(0).pause();
+        cluster.runFor(3_000);
+        cluster.host(0).resume();
+        cluster.runFor(500);
+
+        assertItLosesNoWriteAfterAPause();
+    }
+
+    private void leaveOnlyNodeZero() {
         found(3);
         cluster.kill(1, 2);
         cluster.runFor(4_000);
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.runFor(3_000);
+    }
+
+    private void assertItLosesNoWriteAfterAPause() {
         cluster.host(0).pause();
         cluster.start(2);
         recover();

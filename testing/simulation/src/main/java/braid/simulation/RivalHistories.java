@@ -101,11 +101,9 @@ final class RivalHistories implements Salvager {
         runOnly(survivors);
         recover();
         work();
-        boolean recoveredTwice = false;
         if (random.nextInt(4) > 0) {
             runOnly(givenUp);
-            recoveredTwice = random.nextInt(3) == 0;
-            if (recoveredTwice) {
+            if (random.nextInt(3) == 0) {
                 recover();
             }
             work();
@@ -118,7 +116,7 @@ final class RivalHistories implements Salvager {
             world.runFor(random.nextBoolean() ? 0 : random.nextLong(3_000_000));
         }
         awaitHealth();
-        verify(recoveredTwice);
+        verify();
     }
 
     private void runOnly(List<SimNode> nodes) {
@@ -158,8 +156,7 @@ final class RivalHistories implements Salvager {
         host.crash();
     }
 
-    /** After two recoveries, a node may give up its history before the cluster comes to follow that on another node. */
-    private void verify(boolean recoveredTwice) {
+    private void verify() {
         Set<String> read = readAll();
         if (toldOfALostTable) {
             cluster.nodes.forEach(this::salvageUnnamedTables);
@@ -169,7 +166,7 @@ final class RivalHistories implements Salvager {
         gone.removeAll(salvaged);
         check(gone.isEmpty(), "Acknowledged changes were deleted without a chance to salvage them", gone);
         read.retainAll(salvaged);
-        check(recoveredTwice || read.isEmpty(), "Changes were salvaged that the cluster has", read);
+        check(read.isEmpty(), "Changes were salvaged that the cluster has", read);
     }
 
     private void salvageUnnamedTables(SimNode node) {

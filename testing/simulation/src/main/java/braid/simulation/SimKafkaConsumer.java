@@ -127,10 +127,9 @@ final class SimKafkaConsumer {
             var answer = reply.topics().get(0).partitions().get(0);
             check(unlessRetriable(answer.errorCode()) == Errors.NONE, "An edge was refused", this, answer);
             if (offset == EARLIEST_TIMESTAMP) {
-                // A partition that was empty at a loss has its first record at the base of the next era, a multiple of
-                // 10^7.
-                long position =
-                        cluster.history.loss() == null ? answer.offset() : answer.offset() % KafkaProtocol.SHIFT_STEP;
+                // A partition that was empty at a loss has its first record beyond the jump.
+                boolean hasJumped = cluster.history.loss() != null && answer.offset() >= KafkaProtocol.LEAST_JUMP;
+                long position = hasJumped ? answer.offset() % KafkaProtocol.SHIFT_STEP : answer.offset();
                 check(position == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else {

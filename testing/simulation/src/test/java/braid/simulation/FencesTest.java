@@ -3,7 +3,6 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.catalog.CatalogCopy;
 import braid.client.Batch;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -75,7 +74,7 @@ class FencesTest extends Story {
     @Test
     void aMergerThatHasMissedADropStillWaitsOnceTheFencesAreGone() {
         Cursor before = readToEnd(reader(3)).lastCursor();
-        world.await(((CatalogCopy) node(5).node().context().catalog()).save()); // It will restart from this copy.
+        pass(1); // Node 5 saves the copy from which it will restart.
         moveUnheard(0);
         world.await(cluster.operator.admin().dropFeed("changes"));
         int home = changes.homes().get(3);

@@ -173,6 +173,27 @@ final class FrontendTokenTest {
         assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
     }
 
+    @ExpectedToFail
+    void aRevokedTokenIsRefusedAtOnceByANodeThatIsCutOff() {
+        world.await(admin.admin().createTable("orders", 1));
+        String secret =
+                world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
+        world.runFor(Duration.ofSeconds(1));
+        List.of("node0", "node1").forEach(peer -> world.network().cut("node2", peer));
+        world.runFor(Duration.ofSeconds(5));
+        world.await(admin.tokens().revoke("leaver"));
+
+        var described = BraidClient.builder()
+                .servers(SimNode.addressOf(2))
+                .token(secret)
+                .loop(host.loop(), host.network())
+                .build()
+                .describe("orders");
+        world.runUntil(described::isDone);
+
+        assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
     /** librdkafka gives up its queued requests if a handshake is broken off. */
     @Test
     void aNodeInTroubleHangsUpOnlyAfterTheHandshake() {

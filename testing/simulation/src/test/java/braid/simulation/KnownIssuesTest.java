@@ -8,6 +8,9 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.Table;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.ClaimOffset;
@@ -58,6 +61,22 @@ class KnownIssuesTest extends Story {
         var claimed = cluster.operator.call(new ClaimOffset(changes.id(), 0, 1, 1, -1));
         await(claimed::isDone);
         assertThat(claimed).as(SYMPTOM).isCompletedExceptionally();
+    }
+
+    @ExpectedToFail
+    void aKeyHasTheSamePartitionInAllTopicsOfOneSize() {
+        start(3, 12, 30_000, 7);
+        Feed other = world.await(cluster.operator.admin().createTable("payments", 100, "", 7));
+        assertThat(other.streams()).isEqualTo(changes.streams());
+
+        assertThat(IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key" + i)))
+                .as(SYMPTOM)
+                .allMatch(key -> topicPartitionOf(key, changes) == topicPartitionOf(key, other));
+    }
+
+    private static int topicPartitionOf(Bytes key, Feed feed) {
+        Table table = feed.tables().get(0);
+        return feed.streamOf(PartitionIds.of(table.id(), table.partitionOf(key)), 0);
     }
 
     @ExpectedToFail

@@ -90,8 +90,9 @@ final class StoppedGroupsTest extends Story {
         assertThat(answer).contains("CURSOR_UNSAFE").doesNotContain("newer");
     }
 
-    @Test
-    void groupsStopThoughTwoSurvivorsAgree() {
+    /** To the cluster, one of the two survivors may be an old disk. */
+    @ExpectedToFail
+    void groupsGoOnAfterARecoveryThatLostNothing() {
         start(6, 2, 20, 2);
         String read = "GET /v1/feeds/changes/changes?until_now=true&group=" + http.group;
         http.put(1, "kept");
@@ -105,7 +106,8 @@ final class StoppedGroupsTest extends Story {
         http.recover();
         http.put(1, "newer");
 
-        assertThat(stopped()).containsExactlyInAnyOrder(http.group, inShardOne);
+        assertThat(stopped().contains(http.group)).isEqualTo(stopped().contains(inShardOne));
+        assertThat(stopped()).as(ExpectedToFail.SYMPTOM).isEmpty();
     }
 
     /** Stream 1 gives everything to stream 0, which has no change of its own to lose. */

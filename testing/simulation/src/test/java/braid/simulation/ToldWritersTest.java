@@ -17,7 +17,9 @@ import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,9 +126,8 @@ final class ToldWritersTest extends Story {
         assertThat(SimHttp.errorIn(call(http, write + 2, change()))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
-    /** The manual states this limit. */
-    @Test
-    void aRecoveryThatLosesNothingFailsAllButTheLibrarysWriter() {
+    @ExpectedToFail
+    void aRecoveryThatLosesNothingFailsNoWriter() {
         startProducer();
         SimHttp http = new SimHttp(cluster, "http");
         String write = newHttpWriter(http);
@@ -140,14 +141,17 @@ final class ToldWritersTest extends Story {
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
         assertThat(values()).hasSize(3);
 
-        assertThat(SimHttp.errorIn(call(http, write + 2, change()))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(0, 1, "refused", 2)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        List<ErrorCode> errors = Stream.of(SimHttp.errorIn(call(http, write + 2, change())), produce(0, 1, "next", 2))
+                .filter(Objects::nonNull)
+                .toList();
         world.await(cluster.operator.writer().put("orders", keyIn(0), "new"));
 
         assertThat(SimHttp.errorIn(call(http, newHttpWriter(http) + 1, change())))
                 .isNull();
         assertThat(produce(1, 0, "new", 3)).isNull();
-        assertThat(values()).hasSize(6);
+        assertThat(values()).hasSize(8 - errors.size());
+        assertThat(errors).allMatch(ErrorCode.WRITER_FORGOTTEN::equals);
+        assertThat(errors).as(ExpectedToFail.SYMPTOM).isEmpty();
     }
 
     /** Returns a request that lacks only its number. */

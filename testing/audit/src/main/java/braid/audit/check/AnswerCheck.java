@@ -114,7 +114,8 @@ final class AnswerCheck {
     }
 
     private List<?> laneOf(Sent write) {
-        return List.of(write.writer(), write.content().table(), partitionOfKey.getOrDefault(keyOf(write.content()), -1));
+        return List.of(
+                write.writer(), write.content().table(), partitionOfKey.getOrDefault(keyOf(write.content()), -1));
     }
 
     private boolean isSpared(Content content) {

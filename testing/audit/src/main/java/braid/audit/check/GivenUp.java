@@ -12,9 +12,10 @@ import java.util.List;
  *
  * @param zeroTime the time of day at which the record began, to place the times of changes on the record's clock
  */
-record GivenUp(boolean restore, long complete, long from, long until, long commanded, long done, long over, long zeroTime) {
-    private static final GivenUp NOTHING =
-            new GivenUp(false, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+record GivenUp(
+        boolean restore, long complete, long from, long until, long commanded, long done, long over, long zeroTime) {
+    private static final GivenUp NOTHING = new GivenUp(
+            false, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
     static GivenUp of(List<Loss> losses, List<Clocks> clocks) {
         if (losses.isEmpty()) {

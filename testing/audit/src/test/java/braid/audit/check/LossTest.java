@@ -115,8 +115,8 @@ final class LossTest {
         record.events.add(new Acknowledged(15_000, held.id(), UNKNOWN, UNKNOWN));
         record.events.removeIf(event -> event instanceof Acknowledged answer && answer.id() == NEW.id());
         record.events.add(new Acknowledged(NEW.time(), NEW.id(), UNKNOWN, UNKNOWN));
-        record.events.replaceAll(
-                event -> event instanceof Loss ? new Loss(true, 10_000, 10_000, 20_000, 20_000, 20_000, 30_000) : event);
+        record.events.replaceAll(event ->
+                event instanceof Loss ? new Loss(true, 10_000, 10_000, 20_000, 20_000, 20_000, 30_000) : event);
         List<Event> sound = List.copyOf(record.events);
 
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, held, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));

@@ -82,12 +82,7 @@ class ReplicaTest extends Copies {
         awaitIds(replica, 1, 2);
         replica.kill();
         insert(3, 13);
-        connect.close();
-        restartNodes(node -> {
-            nodes.restoreDisk(node);
-            nodes.nameRestore(node, "second");
-        });
-        connect = producer();
+        restore();
 
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("braid group resume");
         braid.await(braid.groups().resume("shop.db"));
@@ -98,6 +93,25 @@ class ReplicaTest extends Copies {
         emptySnapshot(20, "");
         insert(4, 21);
         copy(4);
+    }
+
+    @Test
+    void aNewCopyOfAQuietTableStopsAfterARestore() throws Exception {
+        insert(1, 11);
+        restartNodes(nodes::copyDisk);
+        insert(2, 12);
+        restore();
+        braid.await(braid.admin().acceptNewGroups());
+
+        Program replica = copy(1);
+        for (int beats = 0; beats < 12; beats++) { // It asks for its group's state every 10 s.
+            send(HEARTBEATS, "", "{}");
+            Thread.sleep(1_000);
+        }
+        expectToFail(() -> assertThat(replica.process().isAlive()).isFalse());
+
+        insert(3, 13);
+        assertThat(errorOf(replica)).contains("offsets jump");
     }
 
     @Test
@@ -172,6 +186,15 @@ class ReplicaTest extends Copies {
 
         insert(4, 14);
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("between its delete and its insert");
+    }
+
+    private void restore() {
+        connect.close();
+        restartNodes(node -> {
+            nodes.restoreDisk(node);
+            nodes.nameRestore(node, "second");
+        });
+        connect = producer();
     }
 
     private void restartNodes(IntConsumer meanwhile) {

@@ -1,5 +1,6 @@
 package braid.simulation.check;
 
+import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.check.Promises.require;
 
@@ -68,7 +69,7 @@ public final class PartitionReading {
 
     /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
     public void onRecord(long due, long offset, Write write, long sequence) {
-        boolean crossesEra = history.loss() != null && offset > due;
+        boolean crossesEra = history.loss() != null && offset - due >= LEAST_JUMP;
         require(offset == due || (crossesEra && offset % SHIFT_STEP == due % SHIFT_STEP), "Offsets skip", this, offset);
         delivered.add(new Delivery(offset, write, sequence));
     }
