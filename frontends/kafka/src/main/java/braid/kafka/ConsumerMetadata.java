@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 
 /** Reads what a group's members tell each other. Other kinds of member, such as Connect's workers, name no topics. */
 final class ConsumerMetadata {
@@ -18,6 +19,14 @@ final class ConsumerMetadata {
                 subscription,
                 bytes -> ConsumerProtocol.deserializeSubscription(bytes, (short) 0)
                         .topics());
+    }
+
+    /** Returns what a consumer kept while it joined, which only a cooperative one does. */
+    static List<KafkaPartition> ownedPartitionsOf(String protocolType, Bytes subscription) {
+        return read(
+                protocolType,
+                subscription,
+                bytes -> named(ConsumerProtocol.deserializeSubscription(bytes, (short) 1).ownedPartitions()));
     }
 
     /** Returns whether a subscription ends before the fields that its version 1 adds. */
@@ -36,9 +45,13 @@ final class ConsumerMetadata {
         return read(
                 protocolType,
                 assignment,
-                bytes -> ConsumerProtocol.deserializeAssignment(bytes, (short) 0).partitions().stream()
-                        .map(partition -> new KafkaPartition(partition.topic(), partition.partition()))
-                        .toList());
+                bytes -> named(ConsumerProtocol.deserializeAssignment(bytes, (short) 0).partitions()));
+    }
+
+    private static List<KafkaPartition> named(List<TopicPartition> partitions) {
+        return partitions.stream()
+                .map(partition -> new KafkaPartition(partition.topic(), partition.partition()))
+                .toList();
     }
 
     private static <T> List<T> read(String protocolType, Bytes bytes, Function<ByteBuffer, List<T>> parse) {

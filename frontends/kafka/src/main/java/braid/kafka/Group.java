@@ -209,6 +209,7 @@ final class Group {
 
         boolean restarted = member != null && !member.id().equals(profile.id());
         boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
+        boolean owedARebalance = member != null && wasGivingUpPartitions(member);
         Member joiner = new Member(
                 profile,
                 isNew ? JoinPoint.of(line) : requireNonNull(member).joined.joinedAgainAt(line),
@@ -225,6 +226,7 @@ final class Group {
         joiner.joining = answer;
         if (restarted
                 && sameTopics
+                && !owedARebalance
                 && phase == Phase.STABLE
                 && profile.metadataFor(protocol).isPresent()) {
             partitionsOf(joiner)
@@ -324,7 +326,9 @@ final class Group {
 
     private Errors identify(String id, @Nullable String instance) {
         Member holder = instance == null ? null : withInstance(instance);
-        if (holder != null && !holder.id().equals(id) && !holder.isOlderThan(id) && !Member.isOffered(id)) {
+        // librdkafka commits without an id once its own session has timed out.
+        boolean wasAdmitted = !id.isEmpty() && !Member.isOffered(id);
+        if (holder != null && wasAdmitted && !holder.id().equals(id) && !holder.isOlderThan(id)) {
             return Errors.FENCED_INSTANCE_ID;
         }
         return members.containsKey(id) ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
@@ -364,6 +368,13 @@ final class Group {
     private Set<String> topicsOf(Profile profile) {
         return new TreeSet<>(ConsumerMetadata.topicsOf(
                 protocolType, profile.metadataFor(protocol).orElse(Bytes.EMPTY)));
+    }
+
+    /** In a cooperative rebalance nobody gets those until this member has joined again. */
+    private boolean wasGivingUpPartitions(Member member) {
+        return !Set.copyOf(partitionsOf(member))
+                .containsAll(ConsumerMetadata.ownedPartitionsOf(
+                        protocolType, member.profile.metadataFor(protocol).orElse(Bytes.EMPTY)));
     }
 
     List<KafkaPartition> partitionsOf(Member member) {

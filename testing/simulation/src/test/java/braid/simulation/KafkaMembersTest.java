@@ -18,6 +18,12 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -157,6 +163,35 @@ final class KafkaMembersTest extends Story {
         assertThat(syncAsStatic(joinAsStatic("any"))).isEqualTo(Errors.NONE);
     }
 
+    /** So librdkafka commits after its own session has timed out, and it takes a fence for final. */
+    @Test
+    void norIsOneThatHasForgottenItsId() {
+        JoinGroupResponseData member = joinAsStatic("any");
+        assertThat(syncAsStatic(member)).isEqualTo(Errors.NONE);
+
+        assertThat(syncAsStatic(member.duplicate().setMemberId(""))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStaticMemberThatRestartsStartsARebalanceOnlyIfItWasGivingUpAPartition(boolean wasGivingUp) {
+        await(() -> !workers().contains(joined.memberId()));
+        var owned = List.of(new TopicPartition("changes", 0));
+        JoinGroupResponseData old = joinAsCooperative(owned);
+        var share = ConsumerProtocol.serializeAssignment(new Assignment(wasGivingUp ? List.of() : owned));
+        assertThat(syncAsStatic(old, new SyncGroupRequestAssignment().setMemberId(old.memberId()).setAssignment(Utils.toArray(share))))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(joinAsCooperative(List.of()).generationId()).isEqualTo(old.generationId() + (wasGivingUp ? 1 : 0));
+    }
+
+    private JoinGroupResponseData joinAsCooperative(List<TopicPartition> owned) {
+        var join = staticJoin(offerTo(kafka), "cooperative").setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("changes"), null, owned));
+        join.protocols().find("cooperative").setMetadata(Utils.toArray(subscription));
+        return world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 5, JoinGroupResponseData.class));
+    }
+
     private String offerTo(SimKafkaClient client) {
         return world.await(sendStaticJoin(client, "", "any")).memberId();
     }
@@ -194,8 +229,9 @@ final class KafkaMembersTest extends Story {
         return join;
     }
 
-    private Errors syncAsStatic(JoinGroupResponseData member) {
+    private Errors syncAsStatic(JoinGroupResponseData member, SyncGroupRequestAssignment... shares) {
         var sync = new SyncGroupRequestData()
+                .setAssignments(List.of(shares))
                 .setGroupId(GROUP)
                 .setGroupInstanceId("static")
                 .setMemberId(member.memberId())
