@@ -32,3 +32,24 @@ producer, stored before the record is. These were reasoned about, and not built:
 Let a producer send the keys A to partition 1, and then the keys B, with earlier timestamps, to partition 0. The second batch is sound just if A and B are disjoint. To decide that takes memory in proportion to A, wherever it is kept,
 and A grows for as long as the client holds the second batch back. So a guard of bounded size misses keys or refuses sound producers. A bounded one in the shards would catch more restarts than today's. It was not built.
 It is listed again, with `KafkaLimitsTest.aKeyThatIsSentToTwoPartitionsEndsOnItsLastValue`.
+
+## With kafka-go itself (fixed in part)
+
+kafka-go 0.4.47 with its default balancer wrote two values of each of 200 keys, both in one call. It sends each partition's batch on any of several connections, so the guard compared nothing: that, and not a restart, is the common case.
+
+| Guard | Nodes | Calls refused | Keys on the old value, with no error |
+| --- | --- | --- | --- |
+| By connection | 1 | 0 | 97 |
+| By connection (0.6.0) | 3 | 0 | 136 |
+| By token, host and `client.id` | 1 | 154 | 18 |
+| The same | 3 | 180 | 9 |
+
+Each row is one run. With the `Hash` balancer, or a call for each value, nothing was refused or out of order.
+
+**Fix.** The last rule, for plain producers whose kind of client is not known to keep to one connection. `ProducerOrderTest.alsoIfOneProducerHasSeveralConnections` shows it.
+
+**Cost.** A kafka-go program that spreads a key now gets `INVALID_RECORD` for it, as other clients do, also if it does not care for the order. So can two such programs on one host with one `client.id`, if they place a key differently.
+
+**What a guard in the shards would add.** Nothing here. In the last rows one node saw every batch, forgot no key and never restarted, so its guard knew all that a shard's could. kafka-go dates a record when it sends it.
+So an older value that leaves a millisecond late has the later timestamp, and looks like a sound second call. Only to refuse every key that changes partition would be exact, and that fails the producers that await each answer.
+A guard in the shards would still catch other clients across a failover. It was not built.

@@ -224,9 +224,13 @@ final class Produce {
         return table.tables().get(0).pinned();
     }
 
-    /** A producer without an id is known by its connection. */
+    /**
+     * A producer without an id is known by its connection, if its kind of client keeps to one. kafka-go sends each partition's
+     * batch on any of several, and has no name to be known by.
+     */
     private long sourceOf(Feed table, RecordBatch batch) {
-        long producer = batch.hasProducerId() ? batch.producerId() : call.connection().id;
+        boolean mayBeKafkaGo = SkipGuard.isNeededFor(call) && !call.head().clientId().startsWith("sarama");
+        long producer = batch.hasProducerId() ? batch.producerId() : mayBeKafkaGo ? call.client() : call.connection().id;
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 

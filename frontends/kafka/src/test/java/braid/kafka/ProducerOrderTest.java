@@ -1,7 +1,12 @@
 package braid.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 import braid.kafka.StockProducer.Library;
 import java.lang.ProcessBuilder.Redirect;
@@ -67,6 +72,26 @@ class ProducerOrderTest extends ClusterFixture {
                     .isNotEmpty()
                     .containsExactlyInAnyOrderElementsOf(producer.saved);
         }
+    }
+
+    /** Two connections of sarama are two producers, and those of kafka-go may be one. */
+    @ParameterizedTest
+    @CsvSource({"any-program,INVALID_RECORD", "sarama,NONE"})
+    void alsoIfOneProducerHasSeveralConnections(String clientId, Errors expected) throws Exception {
+        String topic = "pooled-" + clientId;
+        cluster.createTable(topic, 4);
+        try (Wire one = new Wire(cluster.nodes.kafkaAddress(0));
+                Wire other = new Wire(cluster.nodes.kafkaAddress(0))) {
+            one.clientId = clientId;
+            other.clientId = clientId;
+
+            assertThat(one.produceEach(topic, record("another", 2_000), record("order", 2_000))).containsOnly(Errors.NONE);
+            assertThat(other.produce(topic, record("order", 1_000))).isEqualTo(expected);
+        }
+    }
+
+    private static MemoryRecords record(String key, long timestamp) {
+        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1]));
     }
 
     @ParameterizedTest
