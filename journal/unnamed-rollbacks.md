@@ -32,7 +32,7 @@ Hence no fix keeps offsets dense. A backup without an anchor, from 0.4.0 or earl
 | --- | --- |
 | Serve offsets in a gap from its far end, as compaction does | Lag is still false, a counting reader must walk the gap, and the consumer never hears of its lost records. |
 | Refuse offsets that no Kafka client has been given since the start | It fails run A's counting reader, and B's consumer skips once any other has read that far. |
-| Leader epochs | A client that stores only an offset sends none, nor do librdkafka 2.0 and kafkajs. They could tell a running Java consumer; that was not built. |
+| Leader epochs | A client that stores only an offset sends none, nor do librdkafka 2.0 and kafkajs. For others they were [tried](#a-third-attempt-leader-epochs). |
 | Hold a shard once a cursor proves the rollback | Run B has no cursor. And any reader could stop a shard with a rehearsal's. |
 
 ## A second attempt: end all memberships at a cold start
@@ -50,6 +50,25 @@ Kafka's Java consumer 4.4.0 had read 150 records and committed 100, as above. Ea
 So every upgrade, power cut and restart of a lone node would end the plainest consumer loop, against the promise that a group outlives its coordinator. And the other consumer still never hears of its lost records. It was not kept.
 
 Not built: end only those members whose first fetch since the start lay beyond the partition's end at that start. A fetch names no group and may go to any node, so the coordinator would have to ask them all, and would fail a sound member whenever that node had restarted again.
+
+## A third attempt: leader epochs
+
+Raft's terms come again after a rollback, so [the patch](../experiments/kafka-leader-epochs/README.md) uses times, and stores nothing. A record's epoch is the second of its saving, and the leader's that of its node's start.
+A client that sees a new leader epoch asks where its last record's epoch ends. The run was that of the first attempt, with consumers that kept running. Each cell is one run, and gives the new records that were read of 80.
+
+| Build | Start | Java 4.4 | librdkafka 2.3 | librdkafka 2.0 |
+| --- | --- | --- | --- | --- |
+| Today | Rolled back | 30 | 30 | 30 |
+| Patched | Rolled back | 80, no error | 80, no error | 30 |
+| Patched | Rolled back, with the clock 2 minutes behind | 30 | 30 | 30 |
+| Patched | Rolled back and named | **80, no error** | **80, no error** | An error, as wanted |
+| Patched | Ordinary, also with that clock | 80 | 80 | 80 |
+
+So it cures the skip for two clients, if the clock is right. But they move back by themselves, and their programs never hear of the 50 lost records that they have processed.
+The question names an epoch and no offset, so the node cannot see that one has read too far. After a named restore that took away the promised error.
+
+It was not kept. **A part of a fix is left to build:** refuse the question for an epoch that a recovery may have cut, and give all nodes one leader epoch that never falls, since Java's client ignores metadata with a lower one.
+That would change every failover of every newer client, and there was no session left to test it. The proof stands for a stored offset.
 
 ## Other clients, and the retention
 

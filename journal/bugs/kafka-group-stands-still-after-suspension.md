@@ -23,3 +23,15 @@ And a secured node in trouble hangs up at a connection's first request, since li
 **Cost.** Such a node finishes handshakes in vain.
 
 **Tests.** `FrontendTokenTest`: `aSuspendedTokenIsNamedNoCoordinator` and `aNodeInTroubleHangsUpOnlyAfterTheHandshake`. The script of the first row passed three times, and its control once.
+
+## A pattern still stands still (open)
+
+**Found by** a tester (t4clients/02): 7 of 8 groups on `^t.*` had nothing after 60 s. A pattern asks for all topics, and that answer has no topic to carry an error.
+The fix above also has a cost that it did not list: librdkafka 2.0 gives a group that names its topic a passing `UNKNOWN_TOPIC_OR_PART`, in 6 of 8.
+
+**What failed.** A build answered with one made-up topic that had no leader. In one run, six of eight programs were then told that their topics do not exist, and the other two that their token was refused.
+By librdkafka's source the six keep that list until their next refresh, so they wait as long, and a running group gives up its partitions. It was dropped.
+
+To hold the request instead was not built. It would keep a client at a cut-off node for a minute, and librdkafka still gives up after its retries.
+
+**Test.** The known issue `pattern-group-stands-still`.

@@ -26,7 +26,8 @@ final class ConsumerMetadata {
         return read(
                 protocolType,
                 subscription,
-                bytes -> named(ConsumerProtocol.deserializeSubscription(bytes, (short) 1).ownedPartitions()));
+                bytes -> named(ConsumerProtocol.deserializeSubscription(bytes, (short) 1)
+                        .ownedPartitions()));
     }
 
     /** Returns whether a subscription ends before the fields that its version 1 adds. */
@@ -45,7 +46,8 @@ final class ConsumerMetadata {
         return read(
                 protocolType,
                 assignment,
-                bytes -> named(ConsumerProtocol.deserializeAssignment(bytes, (short) 0).partitions()));
+                bytes -> named(
+                        ConsumerProtocol.deserializeAssignment(bytes, (short) 0).partitions()));
     }
 
     private static List<KafkaPartition> named(List<TopicPartition> partitions) {

@@ -229,8 +229,10 @@ final class Produce {
      * batch on any of several, and has no name to be known by.
      */
     private long sourceOf(Feed table, RecordBatch batch) {
-        boolean mayBeKafkaGo = SkipGuard.isNeededFor(call) && !call.head().clientId().startsWith("sarama");
-        long producer = batch.hasProducerId() ? batch.producerId() : mayBeKafkaGo ? call.client() : call.connection().id;
+        boolean mayBeKafkaGo =
+                SkipGuard.isNeededFor(call) && !call.head().clientId().startsWith("sarama");
+        long producer =
+                batch.hasProducerId() ? batch.producerId() : mayBeKafkaGo ? call.client() : call.connection().id;
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 

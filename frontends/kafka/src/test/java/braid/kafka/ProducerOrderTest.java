@@ -1,12 +1,7 @@
 package braid.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 import braid.kafka.StockProducer.Library;
 import java.lang.ProcessBuilder.Redirect;
@@ -16,6 +11,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,13 +84,15 @@ class ProducerOrderTest extends ClusterFixture {
             one.clientId = clientId;
             other.clientId = clientId;
 
-            assertThat(one.produceEach(topic, record("another", 2_000), record("order", 2_000))).containsOnly(Errors.NONE);
+            assertThat(one.produceEach(topic, record("another", 2_000), record("order", 2_000)))
+                    .containsOnly(Errors.NONE);
             assertThat(other.produce(topic, record("order", 1_000))).isEqualTo(expected);
         }
     }
 
     private static MemoryRecords record(String key, long timestamp) {
-        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1]));
+        return MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1]));
     }
 
     @ParameterizedTest

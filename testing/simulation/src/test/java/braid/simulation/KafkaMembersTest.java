@@ -6,6 +6,10 @@ import braid.protocol.KafkaChecks.DrawLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -14,16 +18,12 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -179,7 +179,11 @@ final class KafkaMembersTest extends Story {
         var owned = List.of(new TopicPartition("changes", 0));
         JoinGroupResponseData old = joinAsCooperative(owned);
         var share = ConsumerProtocol.serializeAssignment(new Assignment(wasGivingUp ? List.of() : owned));
-        assertThat(syncAsStatic(old, new SyncGroupRequestAssignment().setMemberId(old.memberId()).setAssignment(Utils.toArray(share))))
+        assertThat(syncAsStatic(
+                        old,
+                        new SyncGroupRequestAssignment()
+                                .setMemberId(old.memberId())
+                                .setAssignment(Utils.toArray(share))))
                 .isEqualTo(Errors.NONE);
 
         assertThat(joinAsCooperative(List.of()).generationId()).isEqualTo(old.generationId() + (wasGivingUp ? 1 : 0));
