@@ -205,7 +205,7 @@ final class WriteRoutes {
         IntFunction<Numbers> numbers =
                 index -> new Numbers(writer.session(), writer.since(), first + index, first - 1, recoveries);
         long deadline = site.loop.nowMicros() + patienceMicros;
-        return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index))))
+        return write.check((part, index) -> check(exchange, part.toCheck(numbers.apply(index)), patienceMicros))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
                         failure,
                         number - 1,
@@ -218,12 +218,24 @@ final class WriteRoutes {
                         site.loop);
     }
 
-    private static CompletableFuture<Void> check(Exchange exchange, CheckNumber question) {
-        return exchange.client().call(question).thenAccept(checked -> {
-            if (checked.refusal() != null) {
-                throw checked.refusal().toException();
+    /** Ends with the client's wait, and so lets go of the request's changes. The call may go on, and must not hold them. */
+    private static CompletableFuture<Void> check(Exchange exchange, CheckNumber question, long patienceMicros) {
+        CompletableFuture<Void> verdict = new CompletableFuture<>();
+        exchange.onClientMayHaveLeft(verdict::completeExceptionally);
+        exchange.after(
+                patienceMicros,
+                () -> verdict.completeExceptionally(new BraidException(
+                        ErrorCode.TIMED_OUT, "Shard " + question.empty().shard() + " has not answered in time.", 1000)));
+        var unused = exchange.client().call(question).whenComplete((checked, failure) -> {
+            if (failure != null) {
+                verdict.completeExceptionally(failure);
+            } else if (checked.refusal() != null) {
+                verdict.completeExceptionally(checked.refusal().toException());
+            } else {
+                verdict.complete(null);
             }
         });
+        return verdict;
     }
 
     /** Each shard judges a writer's number alone, and speaks of the numbers of its batches. */
