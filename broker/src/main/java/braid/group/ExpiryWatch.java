@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
  * for the shards that answer promptly. The others are asked in the background, for as long as workers ask for pages.
  *
  * <p>A checkpoint above the stamps to which its shards are trimmed costs no further message. The others are sent to each shard in batches, once
- * for each trim.
+ * for each trim or recovery.
  */
 final class ExpiryWatch {
     private static final long ROUND_MICROS = 500_000;
@@ -54,8 +54,8 @@ final class ExpiryWatch {
 
     private record Check(Cursor checkpoint, CompletableFuture<Void> done) {}
 
-    /** The checks in a shard that was trimmed so far. */
-    private record Checks(long trimmedThrough, Map<Integer, Check> byStream) {}
+    /** The checks in a shard that was trimmed so far. A recovery voids them, as it does the refusals that they found. */
+    private record Checks(long trimmedThrough, int recoveries, Map<Integer, Check> byStream) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -175,11 +175,13 @@ final class ExpiryWatch {
     }
 
     private CompletableFuture<Void> checkBelow(long trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
+        int recoveries = catalog.recoveries().size();
         Map<Integer, Check> checks = checksByShard.compute(
                         shard,
-                        (same, before) -> before != null && before.trimmedThrough == trimmed
-                                ? before
-                                : new Checks(trimmed, new HashMap<>()))
+                        (same, before) ->
+                                before != null && before.trimmedThrough == trimmed && before.recoveries == recoveries
+                                        ? before
+                                        : new Checks(trimmed, recoveries, new HashMap<>()))
                 .byStream;
         Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
         List<Cursor> unchecked = new ArrayList<>();

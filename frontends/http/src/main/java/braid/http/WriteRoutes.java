@@ -225,7 +225,9 @@ final class WriteRoutes {
         exchange.after(
                 patienceMicros,
                 () -> verdict.completeExceptionally(new BraidException(
-                        ErrorCode.TIMED_OUT, "Shard " + question.empty().shard() + " has not answered in time.", 1000)));
+                        ErrorCode.TIMED_OUT,
+                        "Shard " + question.empty().shard() + " has not answered in time.",
+                        1000)));
         var unused = exchange.client().call(question).whenComplete((checked, failure) -> {
             if (failure != null) {
                 verdict.completeExceptionally(failure);

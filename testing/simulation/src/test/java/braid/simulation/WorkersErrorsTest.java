@@ -2,6 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
+import braid.client.Admin;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
@@ -139,6 +141,29 @@ final class WorkersErrorsTest extends Story {
 
         assertThat(SimHttp.errorIn(worker.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         assertExpiryIsToldWithinTwoSeconds(read);
+    }
+
+    /** Here the group is in shard 1, so that its coordinator outlives the catalog's nodes. */
+    @Test
+    void aRecoveryOfTheCatalogDoesNotHideAnExpiryThatWasFoundBeforeIt() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(10)), SMALL), 20, 2);
+        TwoStreamWorker other = new TwoStreamWorker(this, 1);
+        String read = other.join("1h") + "&limit=1";
+        save(keyIn(0));
+        pass(25);
+        Admin admin = cluster.operator.admin();
+        world.await(admin.changeSettings(world.await(admin.previewSettings(Duration.ofHours(1), null, null))));
+        pass(2);
+        assertThat(SimHttp.errorIn(other.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        cluster.nodes.subList(1, 3).forEach(node -> node.host.crash());
+        pass(4);
+        world.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitHealth();
+        other.put(1, "newer");
+        cluster.replicasOf(0).forEach(node -> network.delay(node.name(), Duration.ofMillis(15)));
+
+        assertThat(SimHttp.errorIn(other.call(read, ""))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     @Test
