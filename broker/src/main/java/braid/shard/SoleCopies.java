@@ -10,6 +10,8 @@ import braid.replication.LostCommits;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,10 @@ final class SoleCopies {
     private static final String CONSENT = "accept-loss";
 
     private static final String CONSENT_TO_ALL = "accept-total-loss";
+
+    /** The start of an empty file's name, whose end says what the last start refused to lose. A consent counts only for that. */
+    private static final String REFUSED = "loss-refused-";
+
     private static final String WAY_ON = "Or, to give up all that follows the damage, create an empty file named "
             + CONSENT + " in the data folder, start the node, and run 'braid cluster recover --restored --force'.";
 
@@ -39,28 +45,54 @@ final class SoleCopies {
         List<String> given = disk.list("accept-").stream()
                 .filter(List.of(CONSENT, CONSENT_TO_ALL)::contains)
                 .toList();
+        List<String> refused = disk.list(REFUSED);
         if (lost != null) {
             List<Integer> left = lost.shardsLeft();
             List<Integer> gone =
                     shardsWhere(context, holding -> holding.voters().equals(alone) && !left.contains(holding.shard()));
             boolean total = left.isEmpty() || !gone.isEmpty();
+            String wayOn = total ? wayOnWithout(gone) : WAY_ON;
+            String asking = REFUSED + (total ? Integer.toHexString(gone.hashCode()) : "part");
+            if (!refused.contains(asking)) {
+                delete(disk, given, refused);
+                ask(disk, asking);
+                throw refusal(sole, wayOn + tooEarly(given));
+            }
             if (!given.contains(CONSENT_TO_ALL) && (total || given.isEmpty())) {
-                throw refusal(sole, total ? wayOnWithout(gone) : WAY_ON);
+                throw refusal(sole, wayOn);
             }
         }
-        if (given.isEmpty()) {
-            return List.of();
+        if (!given.isEmpty() && !refused.isEmpty()) {
+            LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
+            Anchor.markRestored(disk);
         }
-        LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
-        Anchor.markRestored(disk);
         if (lost != null) {
             lost.giveUp(context.host());
         }
-        for (String consent : given) {
-            disk.delete(consent);
-        }
-        disk.syncFolder();
+        delete(disk, given, refused);
         return shardsWhere(context, holding -> lost != null && !holding.voters().equals(alone));
+    }
+
+    private static void ask(Disk disk, String name) throws IOException {
+        try {
+            disk.create(name).close();
+            disk.syncFolder();
+        } catch (Disk.FullException noRoom) {
+            // Giving up takes room too. The first start that has some refuses once more.
+        }
+    }
+
+    private static void delete(Disk disk, List<String> given, List<String> refused) throws IOException {
+        for (String name : Stream.concat(given.stream(), refused.stream()).toList()) {
+            disk.delete(name);
+            disk.syncFolder();
+        }
+    }
+
+    private static String tooEarly(List<String> given) {
+        return given.stream()
+                .map(" The file %s was made before this refusal, so it did not count and is removed."::formatted)
+                .collect(Collectors.joining());
     }
 
     private static List<Integer> shardsWhere(NodeContext context, Predicate<Schema.Holding> test) {

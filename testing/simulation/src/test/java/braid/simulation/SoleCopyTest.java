@@ -121,8 +121,7 @@ class SoleCopyTest extends Story {
         damageTheNewestFileAt(twentieth);
         disk.delete("checkpoints");
         disk.syncFolder();
-        String refusal =
-                catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
+        String refusal = refusal();
         disk.create("accept-loss").close();
         disk.syncFolder();
         if (refusal.contains("No log is left")) {
@@ -223,8 +222,8 @@ class SoleCopyTest extends Story {
     void anOperatorCanGiveUpWhatFollowsTheDamageOnce() throws IOException {
         saveTheValuesAndStop();
         damage(VALUES.get(1));
-        disk.create("accept-loss").close();
-        disk.syncFolder();
+        refusal();
+        make("accept-loss");
         node(0).restart();
         world.await(cluster.operator.admin().recordRestore());
         awaitHealth();
@@ -237,6 +236,59 @@ class SoleCopyTest extends Story {
                 .extracting(change -> change.value().text())
                 .containsExactly(VALUES.get(0), "later");
         assertThat(disk.list("accept-loss")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accept-loss", "accept-total-loss"})
+    void aConsentFromBeforeTheRefusalIsNoneHoweverOftenTheNodeIsStarted(String consent) throws IOException {
+        saveTheValuesAndStop();
+        make(consent);
+        damage(VALUES.get(1));
+
+        assertRefusesToStart(consent + " was made before");
+    }
+
+    @Test
+    void norIsOneThatAnswersTheRefusalOfDamageThatWasMended() throws IOException {
+        saveTheValuesAndStop();
+        int place = contentOf("journal-0").indexOf(VALUES.get(1));
+        byte[] whole = contentOf("journal-0").getBytes(ISO_8859_1);
+        disk.flipBit("journal-0", place);
+        refusal();
+        try (Disk.File file = disk.open("journal-0")) {
+            file.write(0, Bytes.of(whole));
+            file.sync();
+        }
+        node(0).restart();
+        awaitHealth();
+        stop();
+        make("accept-loss");
+        disk.flipBit("journal-0", place);
+
+        assertRefusesToStart();
+    }
+
+    @Test
+    void norOneThatAnswersTheRefusalOfASmallerLoss() throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(1));
+        refusal();
+        make("accept-total-loss");
+        disk.list("journal-").forEach(disk::delete);
+        disk.syncFolder();
+
+        assertRefusesToStart("accept-total-loss");
+    }
+
+    @Test
+    void aStrayConsentHoldsNoSoundNodeUp() throws IOException {
+        saveTheValuesAndStop();
+        make("accept-loss");
+
+        node(0).restart();
+        awaitHealth();
+
+        assertThat(disk.list("accept-")).isEmpty();
     }
 
     private void purgeAndStop() {
@@ -252,9 +304,18 @@ class SoleCopyTest extends Story {
         disk.flipBit(file, filled * twentieth / 20);
     }
 
-    private void assertAConsentKeepsAll() throws IOException {
-        disk.create("accept-loss").close();
+    private String refusal() {
+        return catchThrowable(() -> Node.start(restarted(), node(0).config)).getMessage();
+    }
+
+    private void make(String consent) throws IOException {
+        disk.create(consent).close();
         disk.syncFolder();
+    }
+
+    private void assertAConsentKeepsAll() throws IOException {
+        assertThat(refusal()).contains("accept-loss");
+        make("accept-loss");
         node(0).restart();
         world.await(cluster.operator.admin().recordRestore());
         awaitHealth();
@@ -330,6 +391,7 @@ class SoleCopyTest extends Story {
         long written = disk.bytesWritten();
         assertThatThrownBy(() -> Node.start(restarted(), node(0).config))
                 .hasMessageContainingAll("only copy", "backup", consent);
+        assertThat(refusal()).contains("only copy");
         assertThat(disk.bytesWritten()).isEqualTo(written);
         node(0).host.crash();
         disk.restore(sound);
