@@ -2,6 +2,7 @@ package braid.recovery;
 
 import braid.host.Disk;
 import braid.host.NumbersFile;
+import braid.raft.Eras;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
@@ -24,6 +25,11 @@ record Comparison(int shard, long term, long keptThrough) {
 
     boolean isLacking() {
         return keptThrough != ALL;
+    }
+
+    /** Returns whether a later comparison finds no other changes lacking. After a further recovery, the replica may be a new one. */
+    boolean includes(Comparison later) {
+        return Eras.of(term) == Eras.of(later.term) && keptThrough <= later.keptThrough;
     }
 
     /** Returns the saved ones by shard: none if the file is missing or damaged. Blocks. */

@@ -71,7 +71,7 @@ final class Consent {
 
     private boolean wasAskedFor(Comparison now, int lastRecovery) {
         Comparison then = shown.get(now.shard());
-        return asked.contains(askedAfter(lastRecovery)) || (then != null && then.keptThrough() <= now.keptThrough());
+        return asked.contains(askedAfter(lastRecovery)) || (then != null && then.includes(now));
     }
 
     /** Must precede the asking. A file that has come while the node ran can only be about what it had stopped for before. */

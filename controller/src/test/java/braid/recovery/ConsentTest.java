@@ -70,6 +70,35 @@ class ConsentTest {
         assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("second")));
     }
 
+    @Test
+    void itCoversNoSecondRecoveryOfAShardWhileAnotherCannotBeCompared() {
+        writeWithoutNodeZero(keyIn(0), keyIn(1));
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.start(2);
+        StoppedNodes.await(cluster, 1, 2);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(from.equals("db1") && envelope.message() instanceof LeftOutProtocol.ReadTermIds read && read.ofShard() == 1)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        StoppedNodes.giveUp(cluster, 1, 2);
+        cluster.runFor(120_000);
+        assertThat(cluster.copy(0).holding(0).replicas()).contains(1, 2);
+
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut("db0", node));
+        cluster.await(cluster.connect(1).writer().put("orders", keyIn(0), "second"));
+        List.of("db1", "db2").forEach(node -> cluster.world.network().cut("client", node));
+        cluster.runFor(4_000);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.world.network().intercept(null);
+        cluster.world.network().heal();
+        cluster.runFor(60_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertThat(StoppedNodes.salvage(cluster, 1).keys().get("orders")).contains(keyIn(0));
+    }
+
     /** A supervisor starts such a node again and again, so it is up for moments. */
     @Test
     void noShardIsMovedToANodeThatIsListedAsWaitingForOne() {
