@@ -32,9 +32,11 @@ import braid.protocol.SecurityProtocol.RevokeToken;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.WriteProtocol.Write;
 import braid.wire.Message;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * known tokens work while the catalog is down, for as long as the {@link Lease} lasts. Each change of the copy ends the links whose token it revokes.
  */
 final class TokenGuard implements Access {
-    /** The command that begins a suspension must still get its answer. New requests are refused at once. */
+    /** The command that begins a suspension, or revokes its own token, must still get its answer. New requests are refused at once. */
     static final long LAST_ANSWER_MICROS = 1_000_000;
 
     private record Client(Token token, WriteAuthorizer writes) {}
@@ -59,6 +61,10 @@ final class TokenGuard implements Access {
     private final RecoveryPermit permit;
     private final String certificate;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
+
+    /** Links that are revoking their own token. */
+    private final Set<Link> resigning = new HashSet<>();
+
     private long refusals;
 
     private TokenGuard(NodeContext context, Security security, Suspension suspension) {
@@ -129,7 +135,7 @@ final class TokenGuard implements Access {
             return;
         }
         Client client = clientOf(link);
-        CompletableFuture<Void> check = check(client.token, message);
+        CompletableFuture<Void> check = check(link, client.token, message);
         if (check.isDone() && !check.isCompletedExceptionally()) {
             handler.accept(message instanceof Write write ? client.writes.screen(link, write) : message);
             return;
@@ -148,11 +154,25 @@ final class TokenGuard implements Access {
             return handler.apply(request);
         }
         Client client = clientOf(link);
-        return check(client.token, request)
+        return check(link, client.token, request)
                 .thenCompose(allowed -> confirm(link, request))
                 .thenCompose(allowed -> request instanceof Produce produce
                         ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
-                        : handler.apply(request).thenApply(reply -> visibleTo(client.token, reply)));
+                        : handle(link, client.token, request, handler)
+                                .thenApply(reply -> visibleTo(client.token, reply)));
+    }
+
+    private CompletableFuture<? extends Message> handle(
+            Link link, Token token, Message request, Function<Message, CompletableFuture<? extends Message>> handler) {
+        if (!(request instanceof RevokeToken revoke && revoke.name().equals(token.name()))) {
+            return handler.apply(request);
+        }
+        resigning.add(link);
+        return handler.apply(request).whenComplete((reply, refusal) -> {
+            if (isValid(token.hash())) {
+                resigning.remove(link);
+            }
+        });
     }
 
     @Override
@@ -175,7 +195,10 @@ final class TokenGuard implements Access {
         return link.node() == LinkProtocol.CLIENT ? clientOf(link).token : null;
     }
 
-    private CompletableFuture<Void> check(Token token, Message message) {
+    private CompletableFuture<Void> check(Link link, Token token, Message message) {
+        if (resigning.contains(link) && !isValid(token.hash())) {
+            return CompletableFuture.failedFuture(revoked(token));
+        }
         BraidException doubt = lease.isHeld() ? tokens.suspensionOf(token) : lease.lapsed();
         return doubt == null || Rights.isForAnOutage(message)
                 ? rights.check(token, message)
@@ -191,6 +214,7 @@ final class TokenGuard implements Access {
         clients.put(link, new Client(token, new WriteAuthorizer(context.catalog(), token)));
         link.onClosed(reason -> {
             clients.remove(link);
+            resigning.remove(link);
             disconnect.run();
         });
     }
@@ -205,12 +229,12 @@ final class TokenGuard implements Access {
                 : completedFuture(null);
     }
 
-    /** A revocation that the present catalog brings has ended the link. */
     private CompletableFuture<Void> confirmByCatalog(Link link) {
         return context.catalog().refresh().thenRun(() -> {
-            BraidException suspended = tokens.suspensionOf(clientOf(link).token);
-            if (suspended != null) {
-                throw suspended;
+            Token token = clientOf(link).token;
+            BraidException why = isValid(token.hash()) ? tokens.suspensionOf(token) : revoked(token);
+            if (why != null) {
+                throw why;
             }
         });
     }
@@ -292,8 +316,14 @@ final class TokenGuard implements Access {
     private void endRevoked() {
         Map<String, Boolean> validByHash = new LinkedHashMap<>();
         new LinkedHashMap<>(clients).forEach((link, client) -> {
-            if (!validByHash.computeIfAbsent(client.token.hash(), this::isValid)) {
-                link.refuse(revoked(client.token));
+            if (validByHash.computeIfAbsent(client.token.hash(), this::isValid)) {
+                return;
+            }
+            BraidException why = revoked(client.token);
+            if (resigning.contains(link)) {
+                context.loop().schedule(LAST_ANSWER_MICROS, () -> link.refuse(why));
+            } else {
+                link.refuse(why);
             }
         });
     }

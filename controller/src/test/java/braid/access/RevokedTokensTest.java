@@ -100,6 +100,16 @@ final class RevokedTokensTest {
         assertRefused(first);
     }
 
+    @Test
+    void aTokenThatRevokesItselfGetsTheAnswerAndNothingMore() {
+        world.await(admin.tokens().create("heir", "heir", EVERYTHING));
+
+        world.await(admin.tokens().revoke("first"));
+
+        assertThatThrownBy(() -> world.await(admin.tokens().list())).hasMessageContaining("was revoked");
+        assertRefused(first);
+    }
+
     private void assertRefused(String secret) {
         assertThatThrownBy(() -> world.await(connect(secret).call(new WhoAmI())))
                 .isInstanceOfSatisfying(
