@@ -142,10 +142,14 @@ public final class NodeLifecycle {
     private void requireNothingToSalvage(int node) {
         ConsentWait wait = ConsentWait.of(catalog, node);
         if (wait != null) {
+            Member member = catalog.member(node);
+            String drained = member != null && member.duty() == Duty.DRAINING
+                    ? " It stays drained until 'braid node drain %d --cancel'.".formatted(node)
+                    : "";
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "%s So it was not removed. %s Or add --force, if the folder is salvaged or gone."
-                            .formatted(wait.cause(), wait.remedy()));
+                    "%s So it was not removed. %s Or add --force, if the folder is salvaged or gone.%s"
+                            .formatted(wait.cause(), wait.remedy(), drained));
         }
     }
 

@@ -42,6 +42,8 @@ class AfterARecoveryTest {
                 .matches(refusal -> refusal.code() == ErrorCode.CONFLICT)
                 .hasMessageContaining("braid node salvage");
         assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("braid node salvage"));
+        cluster.await(admin.drainForRemoval(1));
+        assertThat(cluster.refusal(admin.remove(1))).hasMessageContaining("braid node drain 1 --cancel");
     }
 
     @Test

@@ -98,6 +98,8 @@ abstract class RetireCommand extends ClientCommand {
             description = "Drain a node, live or dead, and then retire its number for good.",
             footer = "  braid node remove 7")
     static final class Remove extends RetireCommand {
+        private static final String IF_UNKNOWN =
+                "The cluster did not list it, but its number is retired for good: give new nodes others. ";
         private static final String IF_UP = "Stop it, and delete its data folder.";
         private static final String IF_DOWN =
                 "If it has missed a forced recovery, its data folder may have the only copy of"
@@ -121,7 +123,7 @@ abstract class RetireCommand extends ClientCommand {
                     force ? client.admin().removeByForce(node) : client.admin().remove(node));
             report(
                     "removed",
-                    "Node " + node + " is removed. " + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
+                    "Node " + node + " is removed. " + (known.isEmpty() ? IF_UNKNOWN : "") + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
         }
     }
 

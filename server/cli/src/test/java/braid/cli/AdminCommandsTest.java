@@ -82,6 +82,8 @@ class AdminCommandsTest {
             shell.run("node", "safe-to-stop", 1, "--wait", "30s").succeeded();
             shell.run("node", "drain", 1).failedWith(ErrorCode.CONFLICT, "Add a node first");
             shell.run("node", "drain", 3).failedWith(ErrorCode.NOT_FOUND, "no node 3");
+            assertThat(shell.run("node", "remove", 9, "--force").succeeded())
+                    .contains("did not list it", "retired for good");
         }
     }
 
