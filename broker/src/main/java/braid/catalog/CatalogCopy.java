@@ -94,7 +94,7 @@ public final class CatalogCopy implements Catalog {
     private long version = Stamps.NONE;
     private long bytes;
     private long drops;
-    private boolean hasBeenCurrent;
+    private final CompletableFuture<Void> current = new CompletableFuture<>();
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
@@ -333,11 +333,16 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public boolean hasBeenCurrent() {
-        return hasBeenCurrent;
+        return current.isDone();
     }
 
     public void markCurrent() {
-        hasBeenCurrent = true;
+        current.complete(null);
+    }
+
+    /** Completes once it {@link #hasBeenCurrent}. */
+    public CompletableFuture<Void> whenCurrent() {
+        return current.copy();
     }
 
     public void refreshBy(Supplier<CompletableFuture<Void>> way) {

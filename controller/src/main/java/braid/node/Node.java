@@ -32,6 +32,7 @@ import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
 import braid.recovery.Forks;
+import braid.recovery.NoNews;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
 import braid.shard.PrefixCounts;
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     private final NodeContext context;
+    private final CatalogCopy catalog;
     private final Router router;
     private final Shards shards;
     private final Access access;
@@ -62,6 +64,7 @@ public final class Node {
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
+        this.catalog = catalog;
         Links links = new Links(
                 loop,
                 host.network(),
@@ -145,6 +148,11 @@ public final class Node {
     /** Does the same, and with {@code security} asks clients for tokens. The host's network must then have TLS. */
     public static Node start(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         return new Node(host, config, security);
+    }
+
+    /** See {@link NoNews}. Blocks. */
+    public void markFolderUntilNews() throws IOException {
+        NoNews.mark(context.host(), catalog, context.self());
     }
 
     public NodeContext context() {

@@ -59,6 +59,7 @@ public final class LeftOutFolder {
     private final boolean catalogWasRecovered;
     private final boolean mayHaveLostTables;
     private final int lastSharedTable;
+    private final boolean hadNoNews;
 
     /** Looks at the catalog and at some shards. */
     public LeftOutFolder(Disk disk, IntPredicate shards) throws IOException {
@@ -74,6 +75,7 @@ public final class LeftOutFolder {
         catalogWasRecovered = Edition.of(copy).epoch() != 0;
         mayHaveLostTables = catalogWasRecovered || Edition.of(copy).branch() != 0;
         comparisons = Comparison.load(disk);
+        hadNoNews = NoNews.isMarked(disk);
         List<StoredShard> stored = StoredShard.allOn(disk);
         for (StoredShard replica : stored) {
             int shard = replica.log().shard();
@@ -150,6 +152,17 @@ public final class LeftOutFolder {
     public void readAll(String name, Consumer<Run> use) throws IOException {
         for (Source source : sourcesOf(name)) {
             source.replica.read(source.table.id, Stamps.NONE, use);
+        }
+    }
+
+    /** Throws if finding nothing proves nothing, since the node's last start did not get through to the cluster. */
+    public void requireNews() {
+        if (hadNoNews && comparisons.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "At its last start the node did not reach the cluster, or was refused, so it is not known what the cluster lacks."
+                            + " Keep the folder, and start the node beside the cluster. If that refuses it, '--table TABLE --all'"
+                            + " prints all that the folder has. See 'Two histories' in docs/nodes.md.");
         }
     }
 

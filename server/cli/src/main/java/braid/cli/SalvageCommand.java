@@ -106,6 +106,9 @@ final class SalvageCommand extends BraidCommand {
                     "A lost table's changes are also in the shards that this folder lacks, until you give them up. Stop a node"
                             + " of each such shard for a moment, and salvage the table there by its #id.");
         }
+        if (parts.isEmpty() && missing.uncompared.isEmpty()) {
+            found.requireNews();
+        }
         if (!parts.isEmpty() || missing.uncompared.isEmpty()) {
             output().print(
                             missing,
@@ -131,6 +134,9 @@ final class SalvageCommand extends BraidCommand {
                 long first = printed.getAndAdd(run.count());
                 print(writer, known, run, i -> new Salvaged(keptThrough, run.stamp(), first + i));
             });
+            if (printed.get() == 0) {
+                found.requireNews();
+            }
         }
         writer.generator().flush();
         if (out.checkError()) {

@@ -52,6 +52,7 @@ class SalvageCommandTest {
             cluster.kill(2);
             cluster.start(2);
             cluster.awaitReady(); // A restarted node is ready only once it has every log.
+            awaitNews(cluster, 2);
             cluster.kill(2);
             assertThat(shell.run("node", "salvage", cluster.dataDir(2)).succeeded())
                     .contains("has nothing");
@@ -155,6 +156,29 @@ class SalvageCommandTest {
 
             assertThat(eras.get(0)).isEqualTo(eras.get(1)).isNotEqualTo(eras.get(2));
             assertThat(eras.get(2)).isEqualTo(eras.get(3));
+        }
+    }
+
+    /** To the node, a cluster that is down is like one that refuses its certificate: it hears of no recovery. */
+    @Test
+    void aNodeThatDidNotGetThroughToTheClusterIsNotSaidToHaveNothing(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            shell.run("put", "orders", "a", "kept").succeeded();
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.awaitReady();
+            List.of(0, 1, 2).forEach(cluster::kill);
+            cluster.start(2);
+            cluster.kill(2);
+
+            Path data = cluster.dataDir(2);
+            shell.run("node", "salvage", data).failedWith(ErrorCode.CONFLICT, "not known", "--all");
+            shell.run("node", "salvage", data, "--table", "orders").failedWith(ErrorCode.CONFLICT, "not known");
+            assertThat(shell.run("node", "salvage", data, "--table", "orders", "--all")
+                            .succeeded())
+                    .contains("kept");
         }
     }
 
@@ -276,6 +300,14 @@ class SalvageCommandTest {
             }
         }
         return records;
+    }
+
+    private static void awaitNews(LocalCluster cluster, int node) throws InterruptedException {
+        long start = System.nanoTime();
+        while (Files.exists(cluster.dataDir(node).resolve("no-news"))) {
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofMinutes(1));
+            Thread.sleep(10);
+        }
     }
 
     private static void awaitEnd(LocalCluster cluster, int node) throws Exception {

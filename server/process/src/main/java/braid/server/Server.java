@@ -122,6 +122,7 @@ public final class Server implements AutoCloseable {
                 }
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
+                node.markFolderUntilNews();
                 ProcessCounters.addTo(node.context().counters(), loops);
                 Tenants tenants = node.context().counters().tenants();
                 long placesOfAPort =
