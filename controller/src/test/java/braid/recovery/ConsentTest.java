@@ -78,7 +78,9 @@ class ConsentTest {
         cluster.start(2);
         StoppedNodes.await(cluster, 1, 2);
         cluster.world.network().intercept((from, to, envelope, forward) -> {
-            if (!(from.equals("db1") && envelope.message() instanceof LeftOutProtocol.ReadTermIds read && read.ofShard() == 1)) {
+            if (!(from.equals("db1")
+                    && envelope.message() instanceof LeftOutProtocol.ReadTermIds read
+                    && read.ofShard() == 1)) {
                 forward.accept(envelope, 0);
             }
         });

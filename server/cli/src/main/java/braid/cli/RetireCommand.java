@@ -123,7 +123,8 @@ abstract class RetireCommand extends ClientCommand {
                     force ? client.admin().removeByForce(node) : client.admin().remove(node));
             report(
                     "removed",
-                    "Node " + node + " is removed. " + (known.isEmpty() ? IF_UNKNOWN : "") + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
+                    "Node " + node + " is removed. " + (known.isEmpty() ? IF_UNKNOWN : "")
+                            + (known.stream().anyMatch(NodeStatus::up) ? IF_UP : IF_DOWN));
         }
     }
 
