@@ -15,4 +15,4 @@ The second reader's rule, a cold start that both others lack, would miss a snaps
 
 **Test.** `UnevenBackupsTest`, in place of an expected failure of `LookalikesTest`.
 
-**Left.** [Two newer folders of one shard](../lookalikes.md) are a later backup with a replica that is behind. One beside an empty folder is such a backup with a lost disk, and a single later entry may be an uncommitted one of the backup.
+**Left.** [Two newer folders of one shard](two-newer-folders-among-backups.md), or one beside an empty folder, are noticed only in part. A single later entry may be an uncommitted one of the backup.

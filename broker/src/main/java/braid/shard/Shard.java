@@ -465,6 +465,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public long coldStartAfter() {
+        return marks.coldStartAfter();
+    }
+
+    @Override
     public void onRemoved() {
         generation++;
         shards.forget(this);

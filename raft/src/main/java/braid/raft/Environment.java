@@ -56,11 +56,17 @@ public interface Environment {
     /** Returns the id of the term of a stamp that the checkpoint covers, or {@link EntryId#UNKNOWN}. */
     int termIdAt(long stamp);
 
+    /** Returns the stamp after which the last cold start came that the checkpoint covers, or 0. */
+    long coldStartAfter();
+
     /** A node's replica is of another history. If it leads, this node must stop. */
     void onOtherHistory(int node, boolean leads);
 
     /** This folder is a copy, with commits that the other voters' all lack. Returns whether it may bring them back; if not, the node stops. */
     boolean mayOutdateOtherCopies();
+
+    /** This folder is a copy from before a start that other copies have had. Returns whether it may help to elect one; if not, the node stops. */
+    boolean mayFollowNewerCopies();
 
     /** Returns whether the nodes within reach have just been asked if the cluster has given this replica up, and otherwise begins that. */
     boolean hasAskedAround();

@@ -30,12 +30,13 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask.
      *
      * @param membersIndex the entry that named the members
+     * @param coldStartAfter from a copied folder, the stamp after which its log has the last {@linkplain TermStart cold start}; else 0
      */
     @Tag(2)
-    public record Answer(Members members, LogPosition last, long commit, boolean trusted, long membersIndex)
+    public record Answer(Members members, LogPosition last, long commit, boolean trusted, long membersIndex, long coldStartAfter)
             implements Body, Electoral {
         Answer untrusted(long knownCommit) {
-            return new Answer(members, last, knownCommit, false, membersIndex);
+            return new Answer(members, last, knownCommit, false, membersIndex, 0);
         }
     }
 

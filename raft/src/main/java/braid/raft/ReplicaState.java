@@ -1,6 +1,7 @@
 package braid.raft;
 
 import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Body;
@@ -143,7 +144,15 @@ final class ReplicaState {
         Tombstone before = state.predecessor();
         return !trusted && before != null && before.answer().last().isAfter(log.last())
                 ? before.answer().untrusted(commit)
-                : new Answer(members(), log.last(), commit, trusted, log.membersIndex());
+                : new Answer(members(), log.last(), commit, trusted, log.membersIndex(), state.copied() ? coldStartAfter() : 0);
+    }
+
+    private long coldStartAfter() {
+        return log.termStartsAfter(log.baseIndex()).stream()
+                .filter(index -> requireNonNull(log.entry(index).termStart()).cold())
+                .mapToLong(index -> log.entry(index - 1).stamp())
+                .max()
+                .orElseGet(environment::coldStartAfter);
     }
 
     Tombstone tombstone() {

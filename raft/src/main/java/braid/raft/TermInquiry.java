@@ -111,6 +111,9 @@ final class TermInquiry {
         if (self.state().copied() && hasCommitsOfItsOwn() && !self.environment.mayOutdateOtherCopies()) {
             return OptionalLong.empty();
         }
+        if (self.state().copied() && hasMissedAColdStart() && !self.environment.mayFollowNewerCopies()) {
+            return OptionalLong.empty();
+        }
         // Voters that have all just started may be those that a forced recovery or a restore has given up.
         boolean mayGoOn = term.isEmpty()
                 || self.log.lastIndex() == 0
@@ -126,6 +129,22 @@ final class TermInquiry {
                         .allMatch(each -> each.present().size() > 1
                                 && each.presentOrFormer().stream().allMatch(this::hasALog))
                 && answers.values().stream().allMatch(answer -> committed.isAfter(answer.last()));
+    }
+
+    /**
+     * Nor can they be so, since a cold start takes the vote of every present voter, in a term beyond its log. One such copy beside
+     * older ones stops by itself.
+     */
+    private boolean hasMissedAColdStart() {
+        if (self.state().blank() || self.log.lastIndex() == 0 || self.term() > self.log.last().term()) {
+            return false;
+        }
+        long newer = answers.values().stream()
+                .filter(answer -> answer.members().isPresent(self.node) && answer.last().term() > self.term())
+                .filter(answer -> answer.coldStartAfter() >= self.log.lastEntry().stamp())
+                .count();
+        boolean oneIsEmpty = members.present().stream().anyMatch(node -> isHeard(node) && !hasALog(node));
+        return newer >= (oneIsEmpty ? 1 : 2);
     }
 
     private boolean hasALog(int node) {

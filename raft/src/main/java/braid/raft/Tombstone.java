@@ -9,6 +9,6 @@ import braid.raft.RaftMessage.Answer;
 public record Tombstone(long term, Answer answer) {
     /** Returns one that knows of no log, as an empty disk does. */
     public static Tombstone empty(long term, Members members) {
-        return new Tombstone(term, new Answer(members, new LogPosition(0, 0), 0, false, 0));
+        return new Tombstone(term, new Answer(members, new LogPosition(0, 0), 0, false, 0, 0));
     }
 }

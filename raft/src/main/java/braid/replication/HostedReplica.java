@@ -504,6 +504,11 @@ final class HostedReplica implements Replica {
         }
 
         @Override
+        public long coldStartAfter() {
+            return machine == null ? 0 : machine.coldStartAfter();
+        }
+
+        @Override
         public void wake() {
             touch();
         }

@@ -29,6 +29,8 @@ final class ReplicaIo implements Environment {
 
         int termIdAt(long stamp);
 
+        long coldStartAfter();
+
         void wake();
     }
 
@@ -147,6 +149,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public long coldStartAfter() {
+        return owner.coldStartAfter();
+    }
+
+    @Override
     public void onOtherHistory(int other, boolean leads) {
         String finding =
                 "This data folder and that of node %d have different histories of %s: one went on from older disks."
@@ -165,17 +172,24 @@ final class ReplicaIo implements Environment {
 
     @Override
     public boolean mayOutdateOtherCopies() {
+        return mayMixMoments("This data folder is newer than the other backups of its restore: it has committed entries of %s that"
+                + " they all lack. Stop all nodes and restore each again, giving this one its backup or an"
+                + " empty folder. To keep its later changes instead, name it again with 'braid node restore"
+                + " --keep-newer', and start it.");
+    }
+
+    @Override
+    public boolean mayFollowNewerCopies() {
+        return mayMixMoments("Other folders of this restore are newer than this one: they have had a later start of %s."
+                + " Stop all nodes and restore each again from one backup. To keep their later changes"
+                + " instead, name this folder again with 'braid node restore --keep-newer', and start it.");
+    }
+
+    private boolean mayMixMoments(String refusal) {
         if (!node.expectsOneMoment().getAsBoolean()) {
             return true;
         }
-        node.loop()
-                .fail(new BraidException(
-                        ErrorCode.CONFLICT,
-                        ("This data folder is newer than the other backups of its restore: it has committed entries of %s that"
-                                        + " they all lack. Stop all nodes and restore each again, giving this one its backup or an"
-                                        + " empty folder. To keep its later changes instead, name it again with 'braid node restore"
-                                        + " --keep-newer', and start it.")
-                                .formatted(Words.shards(List.of(shard)))));
+        node.loop().fail(new BraidException(ErrorCode.CONFLICT, refusal.formatted(Words.shards(List.of(shard)))));
         return false;
     }
 

@@ -42,6 +42,11 @@ public interface StateMachine {
         return EntryId.UNKNOWN;
     }
 
+    /** Returns the stamp after which the last {@linkplain braid.raft.TermStart cold start} was applied, or 0. */
+    default long coldStartAfter() {
+        return 0;
+    }
+
     /** The replica has been removed from this node: delete what it stored. */
     void onRemoved();
 }

@@ -30,7 +30,7 @@ final class RestoreCommand extends BraidCommand {
 
     @Option(
             names = "--keep-newer",
-            description = "Keep the changes that the other nodes' backups lack. Default: the node stops if it has any.")
+            description = "Go on with the newest changes if the folders are not of one moment. Default: the node stops.")
     boolean keepNewer;
 
     @Override

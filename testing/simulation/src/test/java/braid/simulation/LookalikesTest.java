@@ -33,13 +33,13 @@ final class LookalikesTest extends Story {
 
     /** They are a backup of a later moment, in which the third replica is behind. */
     @ExpectedToFail
-    void twoNewerFoldersThatAreNamedBesideOneBackupBringNothingBack() {
+    void twoNewerFoldersThatAreNamedBesideOneSnapshotBringNothingBack() {
         start(3, 2, 20, 1);
         pass(1);
-        SimDisk.Image backup = backUp().get(0);
+        SimDisk.Image snapshot = node(0).host.disk().copy();
         assertThat(isSaved("given up")).isTrue();
-        List<SimDisk.Image> folders = new ArrayList<>(backUp());
-        folders.set(0, backup);
+        List<SimDisk.Image> folders = new ArrayList<>(cluster.nodes.stream().map(node -> node.host.disk().copy()).toList());
+        folders.set(0, snapshot);
 
         restore(folders, Duration.ZERO);
 
