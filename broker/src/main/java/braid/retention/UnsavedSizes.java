@@ -11,8 +11,10 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Full disks hold different parts of them. By its own parts each node would choose another file to drop, and all of those would go.
  */
 final class UnsavedSizes {
-    /** A silent replica must not keep a disk full. */
-    private static final long PATIENCE_MICROS = 900_000;
+    /** A call to a silent replica fails by itself. One that is merely slow must not keep a disk full for long. */
+    private static final long PATIENCE_MICROS = 10_000_000;
 
     /** Nor must a shard that cannot end its file. After so many rounds, only the sizes of ended files are taken from others. */
     private static final int ROUNDS_TO_END_A_FILE = 10;
@@ -37,6 +39,9 @@ final class UnsavedSizes {
 
     /** Null unless the others have been asked since the disk filled. */
     private @Nullable Map<ReadFileSize, Long> elsewhere;
+
+    /** Those that could not be asked then. */
+    private Set<Integer> unheard = Set.of();
 
     UnsavedSizes(NodeContext context, Shards shards) {
         this.context = context;
@@ -58,7 +63,10 @@ final class UnsavedSizes {
 
     /** Returns whether it is too early to choose a file. */
     boolean areAwaited() {
-        return areNeeded && elsewhere == null;
+        boolean oneIsBack = rounds < ROUNDS_TO_END_A_FILE
+                && !unheard.isEmpty()
+                && context.peers().answering().stream().anyMatch(unheard::contains);
+        return areNeeded && (elsewhere == null || oneIsBack);
     }
 
     long bytesOf(Shard shard, long start) {
@@ -69,24 +77,30 @@ final class UnsavedSizes {
     private void ask() {
         isAsking = true;
         Map<ReadFileSize, Long> most = new HashMap<>();
+        Set<Integer> failed = new HashSet<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();
         for (Shard shard : shards.all()) {
             for (ReadFileSize file : unsavedFilesOf(shard)) {
                 for (int node : shard.replica().members().all()) {
                     answers.add(context.peers()
                             .call(node, file)
-                            .thenAccept(size -> most.merge(file, counted(size), Math::max)));
+                            .thenAccept(size -> most.merge(file, counted(size), Math::max))
+                            .exceptionally(unreachable -> {
+                                failed.add(node);
+                                return null;
+                            }));
                 }
             }
         }
         CompletableFuture<Boolean> ended = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .handle((done, unanswered) -> true);
+                .thenApply(done -> true);
         Futures.whenDone(
                 context.loop(),
                 Futures.within(context.loop(), PATIENCE_MICROS, ended, false),
                 inTime -> {
                     isAsking = false;
                     elsewhere = most;
+                    unheard = failed;
                 },
                 context.loop()::fail);
     }

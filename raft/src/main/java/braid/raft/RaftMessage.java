@@ -33,7 +33,8 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param coldStartAfter from a copied folder, the stamp after which its log has the last {@linkplain TermStart cold start}; else 0
      */
     @Tag(2)
-    public record Answer(Members members, LogPosition last, long commit, boolean trusted, long membersIndex, long coldStartAfter)
+    public record Answer(
+            Members members, LogPosition last, long commit, boolean trusted, long membersIndex, long coldStartAfter)
             implements Body, Electoral {
         Answer untrusted(long knownCommit) {
             return new Answer(members, last, knownCommit, false, membersIndex, 0);

@@ -144,7 +144,13 @@ final class ReplicaState {
         Tombstone before = state.predecessor();
         return !trusted && before != null && before.answer().last().isAfter(log.last())
                 ? before.answer().untrusted(commit)
-                : new Answer(members(), log.last(), commit, trusted, log.membersIndex(), state.copied() ? coldStartAfter() : 0);
+                : new Answer(
+                        members(),
+                        log.last(),
+                        commit,
+                        trusted,
+                        log.membersIndex(),
+                        state.copied() ? coldStartAfter() : 0);
     }
 
     private long coldStartAfter() {

@@ -136,12 +136,16 @@ final class TermInquiry {
      * older ones stops by itself.
      */
     private boolean hasMissedAColdStart() {
-        if (self.state().blank() || self.log.lastIndex() == 0 || self.term() > self.log.last().term()) {
+        if (self.state().blank()
+                || self.log.lastIndex() == 0
+                || self.term() > self.log.last().term()) {
             return false;
         }
         long newer = answers.values().stream()
-                .filter(answer -> answer.members().isPresent(self.node) && answer.last().term() > self.term())
-                .filter(answer -> answer.coldStartAfter() >= self.log.lastEntry().stamp())
+                .filter(answer ->
+                        answer.members().isPresent(self.node) && answer.last().term() > self.term())
+                .filter(answer ->
+                        answer.coldStartAfter() >= self.log.lastEntry().stamp())
                 .count();
         boolean oneIsEmpty = members.present().stream().anyMatch(node -> isHeard(node) && !hasALog(node));
         return newer >= (oneIsEmpty ? 1 : 2);

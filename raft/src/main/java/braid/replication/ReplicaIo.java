@@ -172,10 +172,11 @@ final class ReplicaIo implements Environment {
 
     @Override
     public boolean mayOutdateOtherCopies() {
-        return mayMixMoments("This data folder is newer than the other backups of its restore: it has committed entries of %s that"
-                + " they all lack. Stop all nodes and restore each again, giving this one its backup or an"
-                + " empty folder. To keep its later changes instead, name it again with 'braid node restore"
-                + " --keep-newer', and start it.");
+        return mayMixMoments(
+                "This data folder is newer than the other backups of its restore: it has committed entries of %s that"
+                        + " they all lack. Stop all nodes and restore each again, giving this one its backup or an"
+                        + " empty folder. To keep its later changes instead, name it again with 'braid node restore"
+                        + " --keep-newer', and start it.");
     }
 
     @Override

@@ -30,7 +30,8 @@ final class RestoreCommand extends BraidCommand {
 
     @Option(
             names = "--keep-newer",
-            description = "Go on with the newest changes if the folders are not of one moment. Default: the node stops.")
+            description =
+                    "Go on with the newest changes if the folders are not of one moment. Default: the node stops.")
     boolean keepNewer;
 
     @Override

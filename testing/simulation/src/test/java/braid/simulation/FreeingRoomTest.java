@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has filled with history gets its room back with no help by hand. */
 class FreeingRoomTest extends Story {
@@ -139,6 +140,19 @@ class FreeingRoomTest extends Story {
     @ParameterizedTest
     @CsvSource({"0, false", "1, false", "2, false", "2, true"})
     void aSizeLimitTakesOneFileThoughFullDisksDisagreeOnTheLargest(int firstToFill, boolean oneIsDown) {
+        assertThat(filesLeftOfTwo(firstToFill, oneIsDown ? () -> node(1).host.crash() : () -> {}))
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void alsoIfTheOneThatDisagreesHearsTheOthersLate(int firstToFill) {
+        Runnable delay = () -> world.network().delay(node(firstToFill).name(), Duration.ofMillis(600));
+        assertThat(filesLeftOfTwo(firstToFill, delay)).isEqualTo(1);
+    }
+
+    /** The second file is the larger, except on the disk that fills first. The limit leaves room for one. */
+    private long filesLeftOfTwo(int firstToFill, Runnable fault) {
         start(new Plan(3, 2, Policy.DEFAULT, LONG_FILES), 20, 1);
         for (int i = 0; i < 420; i++) {
             if (i == 380) {
@@ -156,12 +170,10 @@ class FreeingRoomTest extends Story {
 
         var admin = cluster.operator.admin();
         world.await(admin.previewSettings(null, limit, null).thenCompose(admin::changeSettings));
-        if (oneIsDown) {
-            node(1).host.crash();
-        }
+        fault.run();
         pass(30);
 
-        assertThat(historyFilesOf(node(0)).stream().filter(files::contains)).hasSize(1);
+        return historyFilesOf(node(0)).stream().filter(files::contains).count();
     }
 
     @Test

@@ -38,7 +38,8 @@ final class LookalikesTest extends Story {
         pass(1);
         SimDisk.Image snapshot = node(0).host.disk().copy();
         assertThat(isSaved("given up")).isTrue();
-        List<SimDisk.Image> folders = new ArrayList<>(cluster.nodes.stream().map(node -> node.host.disk().copy()).toList());
+        List<SimDisk.Image> folders = new ArrayList<>(
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList());
         folders.set(0, snapshot);
 
         restore(folders, Duration.ZERO);
