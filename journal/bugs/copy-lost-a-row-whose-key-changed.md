@@ -11,3 +11,5 @@
 **Test.** `ReplicaTest.aChangedKeyWithoutItsInsertStopsTheCopyUnlessAReplayBringsThat` and `DebeziumTest.aStopOfConnectWithinOneChangeLosesNoTombstone`.
 
 The scripts that first showed it passed at least three times each, and their controls once.
+
+**For other consumers no fix was built.** Braid never gets the missing record. A transform in Connect that sets the position back is left to try, and the case was not run on Apache Kafka.

@@ -13,3 +13,5 @@
 **Tests.** `KafkaLossesTest`: `consumerThatAssignsAndHasNotCommittedYetGetsNoNewerRecordUntilItsGroupIsResumed` and `errorOfOnePartitionComesBeforeTheNewerRecordsOfAnother`.
 
 **Left.** A consumer whose own offsets are all sound, and whose host and id the loss took from its group's record, reads on until its next heartbeat or commit. Its fetches are those of a consumer without a group. Partitions that lost nothing have no gap, and are not held.
+
+That is an argument, and nothing was built for it. To hold every unknown client's fetches across a gap, for some heartbeats, would narrow it, but cannot cover a consumer that assigns and has not yet committed. `KafkaLossesTest.norDoesOneOfWhichTheBackupKnowsNothing` is expected to fail.

@@ -13,3 +13,5 @@
 **Tests.** `KafkaWatermarksTest.consumerThatIsBehindIsGivenNoOldEndWhileItsShardsDoNotAnswer`, which was expected to fail.
 
 **Open.** An idle partition may cause no reads, so its log start only counts trimmed changes. That is too low while one shard keeps a change older than another's trimmed one. `KafkaWatermarksTest.soDoesThatOfAnIdlePartitionOfSeveralShards` is expected to fail.
+
+The exact count was built first, and [broke the promise that an idle partition is never read](idle-topic-was-read.md). To report "unknown" until a consumer moves was not tried, nor to store the count at each trim. Apache Kafka has no such partitions.
