@@ -14,3 +14,7 @@
 
 **Test.** `FeedTest.aStreamThatHasPartitionsIsAtHomeWithOneOfThem` failed without the fix. The tester's script passed once.
 For a stream that gave its partitions away, `KnownIssuesTest.aStreamNeedsNoHomeShardThatHoldsNoneOfItsPartitions` is expected to fail.
+
+**Later: streams without partitions.** The next tester found that they still got the middle shard of their slots, or after a resize any shard. No group could be made while that shard was down.
+Now they get a shard of the feed, or after a resize the home of an older stream. Feeds that exist keep their homes. `FeedTest` and
+`NewGroupsTest.aGroupOfASmallFeedNeedsNoShardForItsEmptyStreams` failed without the fix, and the tester's script passed once.

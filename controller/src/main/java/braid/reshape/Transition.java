@@ -56,7 +56,7 @@ public final class Transition {
         return byHome;
     }
 
-    /** Returns the feed's homes, and for each new stream the shard that holds the most of its partitions. */
+    /** Returns the feed's homes, and for each new stream the shard that holds the most of its partitions, or if it has none an old home. */
     public List<Integer> homes() {
         Map<Integer, SlotGroup> largest = new HashMap<>();
         for (SlotGroup grain : grains) {
@@ -66,7 +66,7 @@ public final class Transition {
         List<Integer> homes = new ArrayList<>(feed.homes());
         while (homes.size() < after.streams()) {
             SlotGroup grain = largest.get(homes.size());
-            homes.add(grain != null ? grain.shard() : homes.size() % feed.shards());
+            homes.add(grain != null ? grain.shard() : homes.get(homes.size() % feed.homes().size()));
         }
         return homes;
     }

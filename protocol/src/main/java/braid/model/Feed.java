@@ -75,7 +75,7 @@ public record Feed(
     /**
      * Returns a new feed. Its streams get equal shares of the keys if its tables fit that, and otherwise whole shards.
      * A stream's home is the middlemost of its shards that has a partition of it, or in a pinned table's own feed the only one
-     * that has its changes.
+     * that has its changes. A stream without partitions takes the nearest shard that the feed has.
      */
     public static Feed create(
             int id, long identity, String name, List<Table> tables, List<String> prefixes, int streams) {
@@ -84,10 +84,11 @@ public record Feed(
         Layout even = Layout.even(streams, shards);
         Layout layout = tables.stream().allMatch(each -> each.fits(even)) ? even : Layout.first(streams, shards);
         BiPredicate<Long, Long> occupied = occupiedSlots(tables, prefixes);
+        List<Integer> all = occupiedShards(0, shards * Table.SLOTS_PER_SHARD, occupied);
         List<Integer> homes = IntStream.range(0, streams)
                 .mapToObj(s -> table.pinned() && table.id() == id
                         ? table.shardOf(s)
-                        : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied))
+                        : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied, all))
                 .toList();
         return new Feed(
                 id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of());
@@ -320,17 +321,22 @@ public record Feed(
         return (from, to) -> !slots.subSet(from, to).isEmpty();
     }
 
-    private static int homeAmong(long start, long end, BiPredicate<Long, Long> occupied) {
+    private static int homeAmong(long start, long end, BiPredicate<Long, Long> occupied, List<Integer> ofFeed) {
         int middle = (int) ((start + end - 1) / 2 / Table.SLOTS_PER_SHARD);
-        List<Integer> candidates = new ArrayList<>();
-        byShard(start, end, (shard, from, to) -> {
-            if (to - from == end - start || occupied.test(from, to)) {
-                candidates.add(shard);
-            }
-        });
-        return candidates.stream()
+        List<Integer> own = occupiedShards(start, end, occupied);
+        return (own.isEmpty() ? ofFeed : own).stream()
                 .min(Comparator.comparingInt(shard -> Math.abs(shard - middle)))
                 .orElse(middle);
+    }
+
+    private static List<Integer> occupiedShards(long start, long end, BiPredicate<Long, Long> occupied) {
+        List<Integer> shards = new ArrayList<>();
+        byShard(start, end, (shard, from, to) -> {
+            if (occupied.test(from, to)) {
+                shards.add(shard);
+            }
+        });
+        return shards;
     }
 
     /** Takes some slots of one shard. */

@@ -47,6 +47,8 @@ class FeedTest {
                 if (!owned.isEmpty()) {
                     assertThat(owned).containsKey(feed.homes().get(stream));
                 }
+                assertThat(feed.partitionsOf(View.WHOLE_FEED, feed.layout()))
+                        .containsKey(feed.homes().get(stream));
             }
         }
     }
