@@ -35,5 +35,5 @@ Under wrong clocks, a worker with its own cursors and an age can get its error a
 
 **What remains.** Nothing can know of a lost seek, so the error and the commands ask the operator to repeat it.
 
-**The needless error stays.** `NewGroupsTest` has two runs in which the group's shard has clocks 0.9 s slow. In one, the group is dropped and made anew with the same age through a slow node, begins earlier, and is lost.
-In the other nothing is lost. The survivor holds the same in both, so one must get a needless error or the other skip. A build that did not doubt an age passed `butNotIfNoDropWasLost`, and gave no error in the first run.
+**Later.** The check of the grant was [replaced](lost-drop-changed-a-start.md). Its needless error for an age could not be removed: `NewGroupsTest.aWorkerWithAnAgeIsToldOfALostDrop` makes a group anew with the same age
+through a slow node, so that it begins earlier, and loses it. The survivor holds the same as if nothing was lost. A build that did not doubt an age gave no error there.

@@ -360,7 +360,7 @@ final class Coordinator {
                 committed,
                 Losses.logEndOf(shard),
                 recoveries(),
-                stops.wentBackTo(group),
+                stops.streamsInDoubt(group),
                 context.catalog().dates());
     }
 

@@ -30,7 +30,7 @@ final class Replies {
             boolean committed,
             LogEnd logEnd,
             int recoveries,
-            long wentBackTo,
+            int streamsInDoubt,
             Dates dates) {
         List<Grant> grants = new ArrayList<>();
         boolean moreToCome = mayInherit;
@@ -38,7 +38,8 @@ final class Replies {
             Seat seat = stored.seats().get(stream);
             if (seat.holder() == member && member != NOBODY) {
                 long mayPass = reports.mayPass(stored, stream);
-                grants.add(new Grant(seat.epoch(), stored.resumePoint(stream), seat.isRevoked(), mayPass, wentBackTo));
+                grants.add(new Grant(
+                        seat.epoch(), stored.resumePoint(stream), seat.isRevoked(), mayPass, stream < streamsInDoubt));
             }
             moreToCome |= seat.heir() == member && seat.isRevoked();
         }

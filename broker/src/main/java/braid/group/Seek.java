@@ -26,8 +26,15 @@ final class Seek {
     private Seek() {}
 
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
-        GroupRecord group = new StopRule(catalog, seek.group()).resumed(Edits.inactive(present, seek.group()));
+        StopRule stops = new StopRule(catalog, seek.group());
         boolean movesNoCursor = seek.all() == null && seek.cursors().isEmpty();
+        if (present != null
+                && present.kind() == Kind.OWN_CURSORS
+                && movesNoCursor
+                && seek.offsets().isEmpty()) {
+            return stops.resumed(present); // Workers whose streams have cursors may be running.
+        }
+        GroupRecord group = stops.resumed(Edits.inactive(present, seek.group()));
         if (!seek.offsets().isEmpty() || (group.kind() == Kind.KAFKA && movesNoCursor)) {
             Edits.checkKind(group, seek.group(), Kind.KAFKA);
             return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));

@@ -7,7 +7,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -79,16 +78,25 @@ final class StopRule {
         };
     }
 
-    /** Returns {@link Grant#wentBackTo}. A worker with its own cursors needs the group's record only for a stream that has none. */
-    long wentBackTo(GroupRecord group) {
-        return group.kind() != Kind.OWN_CURSORS || losses().isEmpty()
-                ? Stamps.NONE
-                : lossesAfter(group.uncommitted().clearedThrough()).stream()
-                        .filter(this::mayHaveTakenBackTheRecord)
-                        .mapToLong(loss -> loss.keptIn(GroupRouter.shardOf(name, catalog.shards())))
-                        .map(kept -> Math.max(kept, Stamps.NONE + 1))
-                        .min()
-                        .orElse(Stamps.NONE);
+    /**
+     * Returns how many streams have {@link Grant#startInDoubt}. A worker with its own cursors needs the group's record only for a stream
+     * that has none, and one that a resize has added since the loss begins at that resize in any case.
+     */
+    int streamsInDoubt(GroupRecord group) {
+        Feed feed = catalog.feed(group.feed().id());
+        if (group.kind() != Kind.OWN_CURSORS || losses().isEmpty() || feed == null) {
+            return 0;
+        }
+        return lossesAfter(group.uncommitted().clearedThrough()).stream()
+                .filter(this::mayHaveTakenBackTheRecord)
+                .flatMap(loss -> feed.layouts().stream().filter(layout -> mayPrecede(layout, loss)))
+                .mapToInt(Layout::streams)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean mayPrecede(Layout layout, Recovery loss) {
+        return loss.millis() == 0 || layout.version() == 0 || catalog.dates().millisOf(layout.since()) <= loss.millis();
     }
 
     /** Clears a Kafka group of the losses so far, which took nothing from it in the topics that it may yet add. */
@@ -110,8 +118,11 @@ final class StopRule {
         return group.with(work.withOtherReaders().clearedOf(allChecked ? last : work.clearedThrough()));
     }
 
-    /** Lets a stopped group go on. */
+    /** Lets a stopped group go on, or ends the doubt about the start of one with its own cursors. */
     GroupRecord resumed(GroupRecord group) {
+        if (group.kind() == Kind.OWN_CURSORS) {
+            return created(group);
+        }
         if (!isStopped(group)) {
             return group;
         }

@@ -6,7 +6,6 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.ReadProtocol.Described;
 import java.time.Duration;
@@ -222,7 +221,7 @@ public final class GroupWorker implements Source {
     private void open(HeldStream holding) {
         Grant grant = holding.grant;
         Cursor own = options.store == null ? null : options.store.gained(grant.stream(), grant.epoch());
-        if (own == null) {
+        if (own == null && holding.startInDoubt) {
             requireNoLostStart(grant);
         }
         Cursor start = own == null ? grant.start() : own;
@@ -235,15 +234,13 @@ public final class GroupWorker implements Source {
         holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
     }
 
-    /** A loss can bring back a dropped group in place of its successor, which this worker's start has made. */
+    /** A loss can bring back a dropped group in place of its successor, which may have started earlier or later. */
     private void requireNoLostStart(Grant grant) {
-        if (grant.wentBackTo() != Stamps.NONE
-                && options.hasStart
-                && options.reading.start.mayPrecede(grant.start(), grant.wentBackTo(), feed(), intake.scan.dates())) {
+        if (!options.hasStart || !options.reading.start.isSurely(grant.start(), feed(), intake.scan.dates())) {
             throw new BraidException(
                     ErrorCode.CURSOR_UNSAFE,
-                    ("Stream %d has no saved cursor, and group '%s' starts later than this worker asks. A restore or a forced recovery"
-                                    + " may have undone a drop of the group. If so, drop it again. Otherwise join with the start 'latest'.")
+                    ("Stream %d has no saved cursor, and a restore or a forced recovery may have undone a drop of group '%s', and so"
+                                    + " changed its start. If so, drop it again. Otherwise run 'braid group resume %2$s --force'.")
                             .formatted(grant.stream(), options.group));
         }
     }

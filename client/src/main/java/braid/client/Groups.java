@@ -127,15 +127,17 @@ public final class Groups {
     }
 
     /**
-     * Lets a group that a restore or a forced recovery has stopped go on from its checkpoints, and leaves any other as it is. Fails with
+     * Lets a group that a restore or a forced recovery has stopped go on from its checkpoints, or one with its own cursors trust its start again. Fails with
      * {@code CURSOR_UNSAFE} if a checkpoint itself was lost, since only a seek can replace that. A lost Kafka offset fails at its fetch.
      */
     public CompletableFuture<GroupStatus> resume(String group) {
         return show(group).thenCompose(status -> {
-            if (!status.group().stopped()) {
+            boolean hasOwnCursors = status.group().kind() == Kind.OWN_CURSORS;
+            if (!status.group().stopped() && !hasOwnCursors) {
                 return CompletableFuture.completedFuture(status);
             }
             List<Cursor> checkpoints = status.streams().stream()
+                    .filter(stream -> !hasOwnCursors)
                     .flatMap(stream -> Stream.ofNullable(stream.cursor()))
                     .toList();
             long feed = checkpoints.isEmpty() ? 0 : checkpoints.get(0).feedIdentity();

@@ -16,6 +16,9 @@ final class HeldStream {
     /** The group took the stream before the worker had released it. The consumer may not know yet. */
     boolean fenced;
 
+    /** As of the last grant, since an operator can end the doubt. */
+    volatile boolean startInDoubt;
+
     @Nullable
     Subscription subscription;
 

@@ -196,6 +196,7 @@ final class HeldStreams {
             granted.put(grant.stream(), holding);
             choresMayBeDue = true;
         }
+        holding.startInDoubt = grant.startInDoubt();
         if (holding.saved != null) {
             holding.saved = grant.start();
         }

@@ -148,19 +148,18 @@ public final class Start {
                                 : new Located(Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
     }
 
-    /** Returns whether a group that was made with this start, at some time after a stamp, can have begun before another's start. */
-    boolean mayPrecede(Cursor other, long madeAfter, Feed feed, Dates dates) {
-        long stamp = other.position().stamp();
+    /** Returns whether this start stands for a group's, whenever that was made. One that moves with time does not. */
+    boolean isSurely(Cursor groupStart, Feed feed, Dates dates) {
+        long stamp = groupStart.position().stamp();
         if (edge == null) {
-            return value != NO_STAMP && value < stamp;
+            return value == stamp;
         }
         return switch (edge) {
             case EARLIEST ->
-                other.lineage().earliestAt() == Stamps.NONE
-                        && feed.keptLayouts().get(0).since() < stamp;
-            case TIME -> Math.max(Stamps.NONE, dates.firstStampAt(value, dates.millisOf(madeAfter)) - 1) < stamp;
-            case AGE -> asOf(madeAfter) < stamp;
-            case LATEST -> false;
+                groupStart.lineage().earliestAt() != Stamps.NONE
+                        || stamp <= feed.keptLayouts().get(0).since();
+            case TIME -> Math.max(Stamps.NONE, dates.firstStampAt(value, dates.millisOf(stamp)) - 1) == stamp;
+            case AGE, LATEST -> false;
         };
     }
 

@@ -33,6 +33,6 @@ class HeldStreamsTest {
     }
 
     private static Grant grant(int stream) {
-        return new Grant(1, new Cursor(CHANGES.identity(), stream, Position.START, 0), false, 0, 0);
+        return new Grant(1, new Cursor(CHANGES.identity(), stream, Position.START, 0), false, 0, false);
     }
 }

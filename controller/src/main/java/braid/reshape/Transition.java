@@ -66,7 +66,10 @@ public final class Transition {
         List<Integer> homes = new ArrayList<>(feed.homes());
         while (homes.size() < after.streams()) {
             SlotGroup grain = largest.get(homes.size());
-            homes.add(grain != null ? grain.shard() : homes.get(homes.size() % feed.homes().size()));
+            homes.add(
+                    grain != null
+                            ? grain.shard()
+                            : homes.get(homes.size() % feed.homes().size()));
         }
         return homes;
     }

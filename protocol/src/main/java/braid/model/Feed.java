@@ -324,9 +324,10 @@ public record Feed(
     private static int homeAmong(long start, long end, BiPredicate<Long, Long> occupied, List<Integer> ofFeed) {
         int middle = (int) ((start + end - 1) / 2 / Table.SLOTS_PER_SHARD);
         List<Integer> own = occupiedShards(start, end, occupied);
-        return (own.isEmpty() ? ofFeed : own).stream()
-                .min(Comparator.comparingInt(shard -> Math.abs(shard - middle)))
-                .orElse(middle);
+        return (own.isEmpty() ? ofFeed : own)
+                .stream()
+                        .min(Comparator.comparingInt(shard -> Math.abs(shard - middle)))
+                        .orElse(middle);
     }
 
     private static List<Integer> occupiedShards(long start, long end, BiPredicate<Long, Long> occupied) {

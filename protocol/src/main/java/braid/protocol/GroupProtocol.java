@@ -257,9 +257,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param epoch higher for each grant of the stream, also after the group was dropped and made anew
      * @param start the checkpoint, or for own cursors the group's start
      * @param mayPass the stamp of a hand-off whose givers have all arrived, or 0
-     * @param wentBackTo the stamp to which a restore or a recovery may have taken back the group since it was made, or 0
+     * @param startInDoubt whether a restore or a recovery may have lost a later group of this name, with another start
      */
-    public record Grant(long epoch, Cursor start, boolean revoked, long mayPass, long wentBackTo) {
+    public record Grant(long epoch, Cursor start, boolean revoked, long mayPass, boolean startInDoubt) {
         public int stream() {
             return start.stream();
         }

@@ -12,6 +12,7 @@ import braid.model.View;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.GroupDoubt;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -182,7 +183,7 @@ final class GroupCommand {
                             .map(name -> client.await(groups.show(name)).group())
                             .toList();
             List<String> stopped = chosen.stream()
-                    .filter(GroupSummary::stopped)
+                    .filter(group -> group.stopped() || (!names.isEmpty() && group.kind() == Kind.OWN_CURSORS))
                     .map(GroupSummary::name)
                     .toList();
             if (stopped.isEmpty()) {

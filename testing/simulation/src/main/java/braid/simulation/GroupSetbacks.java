@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 final class GroupSetbacks {
     private static final int FEED_SHARD = 0;
     private static final int GROUP_SHARD = 1;
+    private static final Start EARLIEST = Start.earliest();
     private static final Start AGE = Start.ago(Duration.ofSeconds(1));
 
     private enum Progress {
@@ -54,7 +55,6 @@ final class GroupSetbacks {
     private final String feed;
     private final List<Team> teams;
     private final List<String> written = new ArrayList<>();
-    private boolean hasWrongClock;
 
     private GroupSetbacks(long seed, Consumer<String> story) {
         world = new World(seed);
@@ -93,7 +93,6 @@ final class GroupSetbacks {
         Duration offset = Duration.ofMillis(cluster.pick(List.of(0, -60_000, -900, 900, 60_000)));
         log.accept("the clock of " + wrong.name() + " is off by " + offset);
         wrong.setClockOffset(offset);
-        hasWrongClock = !offset.isZero();
         world.runFor(Duration.ofSeconds(2));
         live(random.nextInt(15));
         teams.forEach(team -> team.mayLoseARewind = false);
@@ -141,7 +140,7 @@ final class GroupSetbacks {
         private final String name;
         private final Progress progress = cluster.pick(List.of(Progress.values()));
         private final Set<String> owed = new TreeSet<>();
-        private Start start = cluster.pick(List.of(Start.earliest(), Start.latest(), AGE));
+        private Start start = cluster.pick(List.of(EARLIEST, Start.latest(), AGE));
         private boolean exists;
         private boolean mayLoseARewind;
 
@@ -155,7 +154,7 @@ final class GroupSetbacks {
                 world.await(client.groups().seek(name, Start.earliest()));
             } else {
                 world.await(client.groups().drop(name));
-                start = Start.earliest();
+                start = EARLIEST;
                 if (progress == Progress.WHOLE_FEED) {
                     checkpoint();
                 } else {
@@ -173,10 +172,11 @@ final class GroupSetbacks {
                 check(refusal.code() == ErrorCode.CURSOR_UNSAFE, "A group got the wrong error", name, refusal);
                 if (mayLoseARewind) {
                     rewind(true);
-                } else if (progress == Progress.OWN_CURSORS) {
-                    check(start.equals(AGE) && hasWrongClock, "A group's own start was doubted", name);
-                    start = Start.latest();
                 } else {
+                    check(
+                            progress != Progress.OWN_CURSORS || !start.equals(EARLIEST),
+                            "A fixed start was doubted",
+                            name);
                     world.await(client.groups().resume(name));
                 }
                 work();

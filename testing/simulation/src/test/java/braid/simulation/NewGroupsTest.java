@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -8,10 +7,11 @@ import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
-import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.simulation.check.Write;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +22,8 @@ final class NewGroupsTest extends Story {
     private final String besideTheOutage = LostGroupsTest.groupIn(0, "team");
     private final String inLostShard = LostGroupsTest.groupIn(1, "team");
     private BraidClient client;
+    private String feed;
+    private Cursor last;
 
     @BeforeEach
     void startCluster() {
@@ -47,14 +49,104 @@ final class NewGroupsTest extends Story {
     }
 
     @Test
-    void aWorkerWithAnAgeIsToldOfALostDropIfItsNewGroupBeganEarlierByASlowClock() {
-        assertThat(errorsAfterARecovery(true)).containsExactly(ErrorCode.CURSOR_UNSAFE);
+    void aGroupOfASmallFeedNeedsNoShardForItsEmptyStreams() {
+        String table = GroupSetbacks.tableIn(cluster, 0);
+        cluster.createFeed("small", List.of(table), List.of(), 2);
+        world.await(cluster.operator.admin().resize("small", 4));
+        world.await(client.writer().put(table, "key", "value"));
+        cluster.replicasOf(1).forEach(node -> node.host.crash());
+        pass(3);
+
+        GroupOptions options = GroupOptions.of(besideTheOutage, "small").startingAt(Start.earliest());
+
+        assertThat(keysGivenTo(world.await(client.joinAsync(options)))).containsExactly("key");
     }
 
-    /** The survivor holds the same as above. */
-    @ExpectedToFail
-    void butNotIfNoDropWasLost() {
-        assertThat(errorsAfterARecovery(false)).as(SYMPTOM).isEmpty();
+    /** The same age can stand for an earlier start, if the second group is made by a slow clock. */
+    @Test
+    void aWorkerWithAnAgeIsToldOfALostDrop() {
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMillis(-900)));
+        pass(3);
+        writeTwice();
+        Start age = Start.ago(Duration.ofSeconds(1));
+        assertThat(workOnce(own(age).via(node(0).address()))).containsExactly("newer");
+
+        lose(() -> {
+            world.await(client.groups().drop(inLostShard));
+            assertThat(workOnce(own(age).via(leaderOf(1).address()))).containsExactly("older", "newer");
+        });
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(own(age)));
+    }
+
+    @Test
+    void soIsOneThatAsksForALaterStartThanTheDroppedGroups() {
+        Start between = Start.at(writeTwice());
+        assertThat(workOnce(own(Start.earliest()))).containsExactly("older", "newer");
+
+        lose(() -> {
+            world.await(client.groups().drop(inLostShard));
+            assertThat(workOnce(own(between))).containsExactly("newer");
+        });
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(own(between)));
+        world.await(client.groups().drop(inLostShard));
+        assertThat(workOnce(own(between))).containsExactly("newer");
+    }
+
+    @Test
+    void soIsOneThatNamesNoStart() {
+        assertThat(workOnce(own(Start.at(writeTwice())))).containsExactly("newer");
+
+        lose(() -> {
+            world.await(client.groups().drop(inLostShard));
+            assertThat(workOnce(own(Start.earliest()))).containsExactly("older", "newer");
+        });
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(own()));
+    }
+
+    @Test
+    void oneThatAsksForTheGroupsOwnTimeGoesOn() {
+        Start between = Start.at(writeTwice());
+        workOnce(own(between));
+
+        lose(() -> {});
+
+        assertThat(workOnce(own(between))).containsExactly("newer");
+    }
+
+    @Test
+    void aResumeEndsTheDoubtWhileWorkersRun() {
+        workOnce(own(Start.at(writeTwice())));
+        lose(() -> {});
+        GroupWorker worker = world.await(client.joinAsync(own()));
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> keysGivenTo(worker));
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> keysGivenTo(worker));
+
+        world.await(client.groups().resume(inLostShard));
+        pass(3);
+
+        assertThat(keysGivenTo(worker)).containsExactly("newer");
+    }
+
+    @Test
+    void aStreamThatIsAddedAfterTheLossIsNotDoubted() {
+        writeTwice();
+        GroupWorker first = world.await(client.joinAsync(own(Start.earliest())));
+        keysGivenTo(first);
+        Cursor saved = last;
+        world.await(first.leave());
+        lose(() -> {});
+        pass(1);
+        world.await(cluster.operator.admin().resize(feed, 3));
+
+        GroupWorker worker = world.await(client.joinAsync(
+                GroupOptions.of(inLostShard, feed).ownCursors((stream, epoch) -> stream == 0 ? saved : null)));
+        world.await(client.writer().put(feed, "newest", "value"));
+
+        assertThat(keysGivenTo(worker)).containsExactly("newest");
+        assertThat(worker.streams()).hasSize(3);
     }
 
     private Start startBeforeAnOutage() {
@@ -65,40 +157,41 @@ final class NewGroupsTest extends Story {
         return Start.afterStamp(before.position().stamp());
     }
 
-    private List<ErrorCode> errorsAfterARecovery(boolean losesADrop) {
-        String feed = GroupSetbacks.tableIn(cluster, 0);
-        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMillis(-900)));
-        pass(3);
-        SimNode survivor = followerOf(1);
+    /** Makes a feed in shard 0 with two changes, and returns a time between them. */
+    private Instant writeTwice() {
+        feed = GroupSetbacks.tableIn(cluster, 0);
         world.await(client.writer().put(feed, "older", "value"));
-        world.runFor(1_100_000);
+        world.runFor(500_000);
+        Instant between = Instant.ofEpochMilli(node(0).host.loop().wallMicros() / 1000);
+        world.runFor(600_000);
         world.await(client.writer().put(feed, "newer", "value"));
-        assertThat(workOnce(feed, node(0))).containsExactly("newer");
-
-        network.isolate(survivor.name());
-        if (losesADrop) {
-            world.await(client.groups().drop(inLostShard));
-            assertThat(workOnce(feed, leaderOf(1))).containsExactly("older", "newer");
-        }
-        new TwoStreamWorker(this).loseAllBut(survivor);
-        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
-        try {
-            workOnce(feed, node(0));
-            return List.of();
-        } catch (BraidException refusal) {
-            return List.of(refusal.code());
-        }
+        return between;
     }
 
-    /** It saves no cursor, and so depends on the group's start. */
-    private List<String> workOnce(String feed, SimNode via) {
-        GroupWorker worker = world.await(client.joinAsync(GroupOptions.of(inLostShard, feed)
-                .startingAt(Start.ago(Duration.ofSeconds(1)))
-                .ownCursors((stream, epoch) -> null)
-                .via(via.address())));
-        List<String> keys = keysGivenTo(worker);
-        world.await(worker.leave());
-        return keys;
+    private void lose(Runnable steps) {
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        steps.run();
+        new TwoStreamWorker(this).loseAllBut(survivor);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
+    }
+
+    /** Such a worker saves no cursor, and so depends on the group's start. */
+    private GroupOptions own() {
+        return GroupOptions.of(inLostShard, feed).ownCursors((stream, epoch) -> null);
+    }
+
+    private GroupOptions own(Start start) {
+        return own().startingAt(start);
+    }
+
+    private List<String> workOnce(GroupOptions options) {
+        GroupWorker worker = world.await(client.joinAsync(options));
+        try {
+            return keysGivenTo(worker);
+        } finally {
+            world.await(worker.leave());
+        }
     }
 
     private List<String> keysGivenTo(GroupWorker worker) {
@@ -106,6 +199,7 @@ final class NewGroupsTest extends Story {
         await(() -> {
             for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
                 batch.forEach(change -> keys.add(change.keyText()));
+                last = batch.cursor();
             }
             return !keys.isEmpty();
         });
