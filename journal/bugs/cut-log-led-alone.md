@@ -15,4 +15,4 @@ the catalog. See [the decision](../only-voters.md). An operator can still recove
 
 **Test.** `GrowthTest`: five cases, and 24 runs in which one or two nodes grow to three under random faults, and a random bit of the journal then flips three times. Without the fixes 17 of the 24 failed.
 
-**Left.** See the end of the decision.
+**Left.** See the end of the decision. A disk that is rolled back to when its node was alone, lists only itself and hears nobody is that of a single node after a power cut, which must serve. So [no fix exists](../lookalikes.md) for it, and its test in `LookalikesTest` is expected to fail.

@@ -11,4 +11,8 @@
 **What is left.** The last quarter of a second. A damaged last record and a torn one are the same bytes, so only a second sync before each acknowledgement could tell them apart.
 That would double every write's wait for the disk, for a case beyond the limit of one lost disk. To call every torn end damage would need an operator after an ordinary power cut.
 
+**An attempt that worked, and was not landed.** With one changed line in `Journal`, every commit synced its mark, as those of an only copy do. `soIsDamageToTheLastWrite` then passed, and `CostTest` failed for the doubled syncs.
+A lone HTTP writer on three real nodes waited 4.95, 4.81 and 4.32 ms at the median, against 4.58, 4.51 and 4.50 ms (alternating, on a busy shared machine). Load, slow disks and full ones were not tried.
+So a fix exists. It changes the timing of every commit, real and simulated, and came too late in the round's last session to run the fault tests on it. Whoever takes it up can delete the mark's worker, and should check full disks that copy on write, where a mark without room would then hold up commits.
+
 **Tests.** `TwoLostDisksTest.soDoesOneThatIsDamagedAfterAPowerCut` failed without the fix. `TornOrDamagedTest.soIsDamageToTheLastWrite` is expected to fail.

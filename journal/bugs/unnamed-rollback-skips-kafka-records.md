@@ -7,3 +7,5 @@
 **Fix.** [None keeps offsets dense](../unnamed-rollbacks.md) through ordinary restarts. Ending memberships at a cold start was tried too, and ended sound consumers. Apache Kafka skips the same records.
 
 **Test.** `KnownIssuesTest.anOffsetFromAfterASnapshotIsRefusedThoughNobodyNamesTheRollback`, expected to fail.
+
+**The retention** of such a snapshot applies too, and trims what a later raise would have kept. The disks are those of a power cut, after which trims must go on unattended, so [no fix keeps that promise](../unnamed-rollbacks.md#other-clients-and-the-retention). `UnnamedRollbackTest.aRetentionThatWasRaisedSinceTrimsNothing` is expected to fail.
