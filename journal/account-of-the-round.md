@@ -150,7 +150,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | JN44 | fixed | [given-start-lost-in-a-failover](bugs/given-start-lost-in-a-failover.md) |
 | JN54 | fixed | [lag-behind-many-moves](bugs/lag-behind-many-moves.md), [readers-kept-their-own-layouts](bugs/readers-kept-their-own-layouts.md) |
 | JN57 | open | [The third session](third-fixes-after-060.md#the-audit) |
-| JN58 | not reached | Their symptoms are listed. |
+| JN58 | not reached | Read only. Its symptom is listed. |
 | JN18 | fixed | [lost-cursor-resumed-after-many-terms](bugs/lost-cursor-resumed-after-many-terms.md) |
 | JN22 | fixed | [busy-consumers-end-is-old](bugs/busy-consumers-end-is-old.md) |
 | JN6, JN7, JN13, JN19 | open | Listed, each with an expected failure |
@@ -161,7 +161,16 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | JN32, JN39, JN40, JN51, JN52 | open | [needless-outages-left](bugs/needless-outages-left.md). Reproduced and listed, with no attempt. |
 | JN36 | open | [stuck-table-stalls-kafka-writes](bugs/stuck-table-stalls-kafka-writes.md). Argued only, and listed. |
 | JN69 | fixed | `FloodsTest`, `WideGroupsStartTest` |
-| JN20, JN23, JN24, JN25, JN29, JN30, JN41, JN42, JN45, JN46, JN47, JN48, JN49, JN50, JN53, JN55, JN56, JN59, JN60, JN61, JN62, JN63, JN64, JN65, JN66, JN67, JN68, JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Nothing |
+| JN24, JN25, JN29, JN49, JN50 | open | [rows-read-last](bugs/rows-read-last.md). Reproduced and listed, with no attempt. Of JN24 only the cursor was tried. |
+| JN45, JN47 | open | `ToldWritersTest.aRecoveryThatLosesNothingFailsNoWriter`, and [rows-read-last](bugs/rows-read-last.md): JN47's group is stopped anyway. Listed. |
+| JN23 | open | `DebeziumTest.copyStopsAtABlockingSnapshotThatLooksLikeAWholeOne` brings it about, and the copy stops aloud. Not listed. |
+| JN48 | open | `UnevenTrimsTest.aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept` is expected to fail. Listed. |
+| JN53 | in part | As DC26 |
+| JN67 | in part | [The audit](third-fixes-after-060.md#the-audit) ran on cores of its own, but not on separate machines. |
+| JN68 | in part | The scripts with real kafkajs and a spread key are back in `testing/known-issues`. |
+| JN20, JN30, JN41, JN42, JN46, JN55, JN61 | not reached | Only their accounts were read. |
+| JN56, JN59, JN60, JN62, JN63, JN64, JN65, JN66 | not reached | Sightings on old code or separate machines, not replayed |
+| JN70, JN71, JN72, JN73, JN74, JN75 | not reached | Gaps in the tests, not looked into |
 
 ## What the manual admitted
 
@@ -191,7 +200,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC33 | in part | As JN43. Forgotten producers still get errors. |
 | DC36 | in part | [resize-blocked-a-full-group](bugs/resize-blocked-a-full-group.md). The limits of a shard and of the heap still end workers. |
 | DC42 | in part | [page-hid-a-streams-error](bugs/page-hid-a-streams-error.md). Shards slower than 130 ms are listed. |
-| DC34 | not reached | It has grown: [agreeing-survivors-told-nobody](bugs/agreeing-survivors-told-nobody.md). |
+| DC34 | open | As JN45. It has grown: [agreeing-survivors-told-nobody](bugs/agreeing-survivors-told-nobody.md). |
 | DC3 | open | No bounded guard is exact. One in the shards is not built. Listed. |
 | DC4 | open | As JN8 |
 | DC31 | open | As JN36 |
@@ -200,7 +209,12 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). Nodes that cannot hear each other are listed. |
 | DC32, DC37 | open | Reproduced and listed, with no attempt |
 | DC41 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
-| DC7, DC16, DC19, DC20, DC29, DC35, DC38, DC39, DC40, DC43, DC44 | not reached | Nothing |
+| DC19, DC20, DC38, DC40 | open | [rows-read-last](bugs/rows-read-last.md). Reproduced and listed, with no attempt. Of DC19 only the times that stand still were tried. |
+| DC7 | open | `KafkaLimitsTest.aRetryThatComesWithTheNextNumberIsSavedOnce` is expected to fail. Listed. |
+| DC16 | open | `FrontendTokenTest.aRevokedTokenIsRefusedAtOnceByANodeThatIsCutOff` is expected to fail. Listed. The outage is only in the manual. |
+| DC29 | open | Two expected failures in `TwoFailuresTest`. Listed. |
+| DC35 | in part | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) fixed the kill. The manual still forbids a drill at a live founder's address. |
+| DC39, DC43, DC44 | not reached | Only their accounts were read. |
 
 ## Checks that were eased
 
@@ -242,7 +256,8 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | CD23 | fixed | [revoked-consumer-got-a-false-cause](bugs/revoked-consumer-got-a-false-cause.md) |
 | CD24, CD25 | not reproduced | [flaky-tests](flaky-tests.md). Their likely causes are removed. |
 | CD28 | fixed | [seek-refused-after-a-leave](bugs/seek-refused-after-a-leave.md) |
-| CD15, CD19 | not reached | Nothing |
+| CD19 | fixed | [recovery-hid-an-expiry](bugs/recovery-hid-an-expiry.md), shown on real nodes before and after |
+| CD15 | fixed | 9ef05744 keeps a feed's record decoded. One run on real nodes had no stall: [rows-read-last](bugs/rows-read-last.md). |
 
 ## The work that CI refused
 

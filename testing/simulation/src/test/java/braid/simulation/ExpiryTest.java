@@ -144,6 +144,27 @@ class ExpiryTest extends Story {
         assertThat(readToEnd(reader(stream).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
+    @ExpectedToFail
+    void alsoIfARestoreFollowsTheTrim() {
+        cluster.createTable("stock", 1, "/");
+        cluster.createFeed("mine", List.of("stock"), List.of("mine/"), 1);
+        world.await(cluster.operator.writer().put("stock", "mine/1", "read"));
+        Cursor cursor = read(ReadOptions.feed("mine").untilNow()).get(0).cursor();
+        ReadOptions onward = ReadOptions.feed("mine").from(Start.after(cursor)).untilNow();
+        world.await(cluster.operator.writer().put("stock", "theirs/1", "trimmed"));
+        pass(25);
+        assertThat(read(onward)).isEmpty();
+
+        restore(backUp(), Duration.ZERO);
+
+        Throwable refusal = catchThrowable(() -> read(onward));
+        assertThat(refusal)
+                .satisfiesAnyOf(
+                        none -> assertThat(none).isNull(),
+                        why -> assertThat(why).hasMessageContaining("retention has removed"));
+        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
+    }
+
     private void saveAndLetExpire(String key) {
         Write doomed = save(key);
         pass(10);

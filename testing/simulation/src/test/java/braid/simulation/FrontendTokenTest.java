@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.access.Security;
 import braid.client.BraidClient;
@@ -9,9 +10,12 @@ import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
 import braid.model.Right;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -171,6 +176,25 @@ final class FrontendTokenTest {
         world.runUntil(described::isDone);
 
         assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
+    @ExpectedToFail
+    void aHiddenFeedsNumberIsRefusedLikeOneThatIsNotInUse() {
+        int hidden = world.await(admin.admin().createTable("wages", 1)).id();
+        String secret = world.await(
+                admin.tokens().create("stranger", "stranger", List.of(new Right(Right.Level.READ, "orders"))));
+        BraidClient stranger = BraidClient.builder()
+                .servers(SimNode.addressOf(1))
+                .token(secret)
+                .loop(host.loop(), host.network())
+                .build();
+
+        List<String> refusals = Stream.of(hidden, hidden + 1)
+                .map(feed -> catchThrowable(() -> world.await(stranger.call(new FindOffset(feed, 0, Goal.LATEST, 0)))))
+                .map(refusal -> ((BraidException) refusal).code().name())
+                .toList();
+
+        assertThat(refusals.get(0)).as(ExpectedToFail.SYMPTOM).isEqualTo(refusals.get(1));
     }
 
     @ExpectedToFail

@@ -146,6 +146,20 @@ final class LostGroupsTest extends Story {
         assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
     }
 
+    /** It asks just as a lost group does, so only the operator can tell them apart. */
+    @ExpectedToFail
+    void aNewKafkaGroupThatHasBeenToldCountsAsNewWithoutADrop() {
+        loseAllOfShardOne();
+        put(0, "older");
+        assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+        world.await(client.admin().acceptNewGroups());
+
+        assertThat(kafkaStartOnceResumed(inLostShard))
+                .as(ExpectedToFail.SYMPTOM)
+                .isEqualTo(-1);
+    }
+
     @Test
     void aLateAcceptanceSaysNothingOfALaterRecovery() {
         SimNode survivor = followerOf(1);

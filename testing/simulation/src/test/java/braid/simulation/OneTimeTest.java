@@ -187,6 +187,48 @@ final class OneTimeTest extends Story {
         assertThat(put(operator, SHARDS - 1)).isBetween(now.minusSeconds(1), now.plusSeconds(2));
     }
 
+    @ExpectedToFail
+    void aChangeIsRightlyDatedThoughAnotherShardIsDownAsTheClocksGoBack() {
+        startADayAhead(6);
+        cluster.replicasOf(SHARDS - 1).forEach(node -> node.host.crash());
+        setAllClocks(0);
+        pass(30);
+
+        Instant saved = put(cluster.operator, 0);
+
+        Instant now = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+        assertThat(saved).as(ExpectedToFail.SYMPTOM).isBetween(now.minusSeconds(2), now.plusSeconds(2));
+    }
+
+    @ExpectedToFail
+    void aStartByTimeGivesNothingOlderThoughARecoveryOfTheCatalogLosesTheShift() {
+        startADayAhead(6);
+        node(0).host.kill();
+        pass(11);
+        setAllClocks(0);
+        await(this::isShiftRecorded);
+        pass(1);
+        put(cluster.operator, SHARDS - 1);
+        pass(30);
+        Instant wanted = put(cluster.operator, SHARDS - 1);
+        ReadOptions since = ReadOptions.feed("changes").from(Start.at(wanted.minusSeconds(5)));
+        assertThat(timesOf(cluster.operator, since)).containsExactly(wanted);
+
+        cluster.nodes.forEach(node -> node.host.kill());
+        node(0).restart();
+        pass(4);
+        BraidClient operator = cluster.client(cluster.newHost("admin"));
+        world.await(ForcedRecovery.ofShard(operator.admin(), Catalog.SHARD));
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitHealth();
+        pass(20);
+
+        assertThat(timesOf(operator, since))
+                .contains(wanted)
+                .as(ExpectedToFail.SYMPTOM)
+                .containsExactly(wanted);
+    }
+
     private Instant put(BraidClient client, int shard) {
         return world.await(client.writer().put("orders", keyIn(shard), "v")).time();
     }
