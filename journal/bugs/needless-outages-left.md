@@ -12,3 +12,6 @@
 | DC45: no node is ready alone | It cannot tell stopped peers from a wrong address. | A second probe, which is a feature. |
 
 The last session built no fix for JN39 or JN51 either: each needs a new agreement between nodes, and no session was left to mend one. [JN52](late-order-undoes-later.md) has no complete fix.
+
+JN40 was read through once more, and no fix was built. A source gives only the windows before its own damage, so a repair that fails everywhere does not show that no replica has more. A safe yes needs the
+replicas to compare their sound windows, which is a new message. DC45 has no fix within one probe: a node whose peers are stopped and one that a wrong setting cuts off see the same silence, and a rollout needs a no from the second.

@@ -63,7 +63,6 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.Schema;
 
 /**
@@ -91,7 +90,7 @@ final class Apis {
             int highest,
             int firstFlexible,
             Function<Call<Q>, CompletableFuture<R>> handler) {
-        CompletableFuture<R> answer(Broker broker, KafkaConnection connection, Head head, Readable body) {
+        CompletableFuture<R> answer(Broker broker, KafkaConnection connection, Head head, RequestReader body) {
             Q parsed = request.get();
             connection.login.admit(parsed);
             if (!connection.login.isDone()) {
@@ -99,6 +98,7 @@ final class Apis {
                     throw why;
                 });
             }
+            RepeatedKeys.requireNone(parsed, head.version(), body.buffer());
             return handler.apply(new Call<>(broker, connection, head, parse(() -> {
                 if (parsed instanceof OffsetCommitRequestData commit && head.version() == OldCommits.VERSION) {
                     OldCommits.read(body, commit);
@@ -187,7 +187,7 @@ final class Apis {
     }
 
     CompletableFuture<? extends ApiMessage> answer(
-            Broker broker, KafkaConnection connection, Head head, Readable body) {
+            Broker broker, KafkaConnection connection, Head head, RequestReader body) {
         return head.isKnown()
                 ? requireNonNull(byKey.get(head.key())).answer(broker, connection, head, body)
                 : completedFuture(versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));

@@ -8,7 +8,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 
 /**
  * Feeds a request to Kafka's generated classes, and bounds what they make of it. An element of two bytes becomes
- * several objects, and elements with equal keys take quadratic time to collect.
+ * several objects. See also {@link RepeatedKeys}.
  */
 final class RequestReader extends ByteBufferAccessor {
     private static final int MAX_ELEMENTS = 2 * Limits.STREAMS;
