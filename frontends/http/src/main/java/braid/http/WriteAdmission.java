@@ -78,7 +78,9 @@ final class WriteAdmission {
         return site.budget.tryAddWork(account, body.length(), reserved);
     }
 
+    /** The body counts as work from here on. Counted as its connection's too, it could have that closed as stalled. */
     private void begin(long waited) throws IOException {
+        exchange.dropBody();
         try {
             start.after(waited);
         } finally {

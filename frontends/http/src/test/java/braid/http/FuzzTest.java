@@ -109,6 +109,18 @@ final class FuzzTest extends FrontendFixture {
     }
 
     @Test
+    void theLargestWriteIsNotTakenForStalledWhileOthersAreServed() {
+        String body = withValue('"' + "x".repeat(140) + '"').repeat(100_000);
+        for (int i = 0; i < 3; i++) {
+            var reply = CompletableFuture.supplyAsync(() -> curl.post(changes, body), task -> new Thread(task).start());
+            while (!reply.isDone()) {
+                IntStream.range(0, 8).parallel().forEach(each -> curl.get("/v1/tables"));
+            }
+            assertThat(reply.join().status()).isIn(200, 429);
+        }
+    }
+
+    @Test
     void namesAreNotRememberedFromOneRequestToTheNext() {
         for (int i = 0; i < 400; i++) {
             String name = i + "n".repeat(40_000);
