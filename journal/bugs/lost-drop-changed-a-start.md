@@ -18,6 +18,10 @@ applied 100 older changes again, and one that names no start missed 100. Neither
 **Cost.** A worker at `latest`, at an age or without a start needs that resume if a stream has no cursor, though no drop was lost. So it does once after an upgrade, if 0.6.0 made a restore or a recovery.
 A time that lay beyond the feed's end when the group was made can count as another start. Such a group is not listed as stopped, and `resume` without names passes over it.
 
+**A sibling.** The tester also suspected that a group which is lost twice, with `accept-new` between, starts at the later safe point and skips. That run was not made.
+But any group with its own cursors that was made anew for a lost one took the safe point with no error. Its start is now doubted too, as other new groups stop until `accept-new`.
+`soIsOneWhoseWholeGroupWasLost` failed without that. On six real nodes the worker got the error, and after the resume all its changes.
+
 **Left.** A worker that names the old start is not told, if another program had made the lost group with a different one.
 
 **Test.** Three cases of `NewGroupsTest` failed without the fix. Both scripts now get `CURSOR_UNSAFE`, and after the command the worker went on.

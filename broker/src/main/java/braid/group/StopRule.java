@@ -72,9 +72,9 @@ final class StopRule {
                 mayBeLost ? catalog.recoveriesAccepted() : catalog.recoveries().size();
         int checksum = catalog.checksumOfRecovery(cleared);
         return switch (group.kind()) {
-            case CHECKPOINTS, WHOLE_FEED -> group.with(group.uncommitted().clearedOf(checksum));
+            case CHECKPOINTS, WHOLE_FEED, OWN_CURSORS ->
+                group.with(group.uncommitted().clearedOf(checksum));
             case KAFKA -> GroupRecord.ofKafka(group.owner(), group.kafka().withKnownLoss(checksum));
-            case OWN_CURSORS -> group.with(group.uncommitted().clearedOf(UncommittedWork.lastRecoveryIn(catalog)));
         };
     }
 
@@ -121,7 +121,7 @@ final class StopRule {
     /** Lets a stopped group go on, or ends the doubt about the start of one with its own cursors. */
     GroupRecord resumed(GroupRecord group) {
         if (group.kind() == Kind.OWN_CURSORS) {
-            return created(group);
+            return group.with(group.uncommitted().clearedOf(UncommittedWork.lastRecoveryIn(catalog)));
         }
         if (!isStopped(group)) {
             return group;

@@ -239,8 +239,8 @@ public final class GroupWorker implements Source {
         if (!options.hasStart || !options.reading.start.isSurely(grant.start(), feed(), intake.scan.dates())) {
             throw new BraidException(
                     ErrorCode.CURSOR_UNSAFE,
-                    ("Stream %d has no saved cursor, and a restore or a forced recovery may have undone a drop of group '%s', and so"
-                                    + " changed its start. If so, drop it again. Otherwise run 'braid group resume %2$s --force'.")
+                    ("Stream %d has no saved cursor, and a restore or a forced recovery may have changed the start of group '%s'."
+                                    + " Repeat any lost drop, check your copy, then run 'braid group resume %2$s --force'.")
                             .formatted(grant.stream(), options.group));
         }
     }

@@ -106,6 +106,22 @@ final class NewGroupsTest extends Story {
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(own()));
     }
 
+    /** Its start is then the last safe point, and the lost group's may have been an earlier one. */
+    @Test
+    void soIsOneWhoseWholeGroupWasLost() {
+        Start between = Start.at(writeTwice());
+        lose(() -> workOnce(own(between)));
+        world.await(client.writer().put(feed, "newest", "value"));
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(own(Start.latest())));
+        world.await(client.groups().resume(inLostShard));
+        assertThat(workOnce(own(Start.latest()))).isNotEmpty();
+
+        world.await(client.admin().acceptNewGroups());
+        world.await(client.groups().drop(inLostShard));
+        assertThat(workOnce(own(Start.ago(Duration.ofHours(1))))).contains("older");
+    }
+
     @Test
     void oneThatAsksForTheGroupsOwnTimeGoesOn() {
         Start between = Start.at(writeTwice());
