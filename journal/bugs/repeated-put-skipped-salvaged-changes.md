@@ -26,4 +26,4 @@
 On three real nodes the tester's case was interrupted by an outage, and again by `SIGKILL`. Both plain repeats were refused, and `--resume` left all 3,960 changes in the table once and in order (1 run).
 
 **Left.** A writer that is not paused, against the manual, and writes just the value that the put would have saved next in that partition, is taken for the put.
-A resumed put saves lines without a key again, and `--outdated save` all lines of a key that another has changed.
+A resumed put saves lines without a key again, and `--outdated save` all lines of a key that another has changed [since the first try](resumed-save-repeated-changes.md).

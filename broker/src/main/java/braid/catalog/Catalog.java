@@ -86,6 +86,10 @@ public interface Catalog {
                     .toList();
         }
 
+        public int checksum() {
+            return Records.encode(Recovery.class, this).checksum();
+        }
+
         public boolean isRestore() {
             return !restored.isEmpty();
         }
@@ -192,9 +196,7 @@ public interface Catalog {
 
     /** Returns a checksum of the last of so many recoveries, since a history that the catalog has lost may have had as many. */
     default int checksumOfRecovery(int count) {
-        return count == 0
-                ? 0
-                : Records.encode(Recovery.class, recoveries().get(count - 1)).checksum();
+        return count == 0 ? 0 : recoveries().get(count - 1).checksum();
     }
 
     /** Returns how many recoveries there are up to the one with a checksum, or -1 if this copy lacks it. */

@@ -19,6 +19,7 @@ import braid.shard.StoredShard;
 import braid.wire.Records;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,14 @@ public final class LeftOutFolder {
     /** Returns those of the wanted shards that the folder has a replica of. */
     public List<Integer> shards() {
         return replicas.stream().map(replica -> replica.log().shard()).toList();
+    }
+
+    /** Returns the checksum of the last recovery or restore that the node had heard of, or 0. */
+    public int lastRecovery() {
+        return LeftOutCatalog.all(facts, Schema.RECOVERY, Stamps.NONE)
+                .max(Comparator.comparingInt(Schema.Forced::number))
+                .map(last -> last.recovery().checksum())
+                .orElse(0);
     }
 
     /** Returns a line for each table, feed, token, revocation and setting that the cluster lacks. */

@@ -9,14 +9,19 @@ import java.util.Arrays;
  *
  * @param keptThrough the stamp through which its shard is proven to be the same in both histories
  * @param number how many lines the salvage printed before it
+ * @param lastRecovery the checksum of the last recovery that its node had heard of. A later one may keep less.
  */
-public record Salvaged(long keptThrough, long stamp, long number) {
+public record Salvaged(long keptThrough, long stamp, long number, int lastRecovery) {
     static final String FIELD = "salvaged";
 
     static Salvaged parse(String text) {
-        String[] parts = Arrays.copyOf(text.split("/", 3), 3);
+        String[] parts = Arrays.copyOf(text.split("/", 4), 4);
         try {
-            return new Salvaged(Long.parseLong(parts[0]), Long.parseLong(parts[1]), Long.parseLong(parts[2]));
+            return new Salvaged(
+                    Long.parseLong(parts[0]),
+                    Long.parseLong(parts[1]),
+                    Long.parseLong(parts[2]),
+                    Integer.parseInt(parts[3]));
         } catch (NumberFormatException other) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT, "Its \"" + FIELD + "\" is not as 'braid node salvage' printed it.");
@@ -25,6 +30,6 @@ public record Salvaged(long keptThrough, long stamp, long number) {
 
     @Override
     public String toString() {
-        return keptThrough + "/" + stamp + "/" + number;
+        return keptThrough + "/" + stamp + "/" + number + "/" + lastRecovery;
     }
 }

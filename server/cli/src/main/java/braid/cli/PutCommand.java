@@ -5,9 +5,10 @@ import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.model.Table;
 import braid.model.Words;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import braid.server.Values;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,14 +73,20 @@ final class PutCommand extends WriteCommand {
         } else if (source == null || (file != null && key != null) || !headers.isEmpty()) {
             throw invalid("Give either a KEY and a VALUE, with any --header, or only --file. See 'braid put --help'.");
         } else if (source.equals(STANDARD_INPUT)) {
-            load(client, describe(client), terminal().in(), new SalvageFilter(outdated, resume));
+            Described described = describe(client);
+            load(
+                    client,
+                    described.feed().tables().get(0),
+                    terminal().in(),
+                    new SalvageFilter(outdated, resume, described.checksum()));
         } else {
             Path path = Values.path(source);
             if (Files.isDirectory(path) || !Files.isReadable(path)) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
             }
-            Table target = describe(client);
-            SalvageFilter filter = new SalvageFilter(outdated, resume);
+            Described described = describe(client);
+            Table target = described.feed().tables().get(0);
+            SalvageFilter filter = new SalvageFilter(outdated, resume, described.checksum());
             if (Files.isRegularFile(path)) {
                 check(path, target, filter);
                 filter.compare(client, table, patience(), terminal().err());
@@ -105,12 +112,12 @@ final class PutCommand extends WriteCommand {
         return new ChangeLines(in, ignoreTable ? null : table).placedIn(target);
     }
 
-    private Table describe(BraidClient client) {
-        Feed feed = client.await(client.describe(table));
-        if (!feed.isTable()) {
+    private Described describe(BraidClient client) {
+        Described described = client.await(client.call(new Describe(table)));
+        if (!described.feed().isTable()) {
             throw invalid("'" + table + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        return feed.tables().get(0);
+        return described;
     }
 
     private void load(BraidClient client, Table target, InputStream in, SalvageFilter filter) throws IOException {

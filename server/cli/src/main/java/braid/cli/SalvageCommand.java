@@ -130,9 +130,10 @@ final class SalvageCommand extends BraidCommand {
             found.readAll(name, run -> print(writer, known, run, i -> null));
         } else {
             AtomicLong printed = new AtomicLong();
+            int lastRecovery = found.lastRecovery();
             found.read(name, (run, keptThrough) -> {
                 long first = printed.getAndAdd(run.count());
-                print(writer, known, run, i -> new Salvaged(keptThrough, run.stamp(), first + i));
+                print(writer, known, run, i -> new Salvaged(keptThrough, run.stamp(), first + i, lastRecovery));
             });
             if (printed.get() == 0) {
                 found.requireNews();

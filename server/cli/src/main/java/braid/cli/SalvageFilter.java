@@ -46,6 +46,7 @@ final class SalvageFilter {
 
     private final @Nullable Outdated outdated;
     private final @Nullable Long resume;
+    private final int lastRecovery;
     private final Map<Saving, Queue<Line>> perhapsKept = new HashMap<>();
     private final Map<Bytes, SalvagedKey> keys = new HashMap<>();
     private final BitSet kept = new BitSet();
@@ -58,10 +59,11 @@ final class SalvageFilter {
     private long repeats;
     private long skipped;
 
-    /** Takes the stamp at which an interrupted put of the same lines began, if the operator has named one. */
-    SalvageFilter(@Nullable Outdated outdated, @Nullable Long resume) {
+    /** Takes the stamp at which an interrupted put of the same lines began, if the operator has named one, and the checksum of the cluster's last recovery. */
+    SalvageFilter(@Nullable Outdated outdated, @Nullable Long resume, int lastRecovery) {
         this.outdated = outdated;
         this.resume = resume;
+        this.lastRecovery = lastRecovery;
     }
 
     /** Takes each change of the file, before the comparison. */
@@ -70,6 +72,7 @@ final class SalvageFilter {
         if (salvaged == null) {
             return;
         }
+        requireCurrent(salvaged);
         Line line = new Line(noted++, checksum(change.value()));
         Bytes key = Bytes.of(change.key().copy());
         lacksItsBeginning |= line.number == 0 && salvaged.number() > 0;
@@ -140,6 +143,7 @@ final class SalvageFilter {
         } else if (salvaged == null) {
             return true;
         }
+        requireCurrent(salvaged);
         int line = judged++;
         SalvagedKey key = change.decode().hasKey() ? keys.get(change.key()) : null;
         if (kept.get(line) || (key != null && key.wasSaved(line))) {
@@ -156,6 +160,17 @@ final class SalvageFilter {
         if (repeats + skipped > 0) {
             out.println("Left out %s that the table has, and %s."
                     .formatted(Words.count(repeats, "change"), Words.count(skipped, "outdated change")));
+        }
+    }
+
+    /** After a further recovery the table may lack what a salvage left out as shared, and take older values from another folder. */
+    private void requireCurrent(Salvaged salvaged) {
+        if (salvaged.keptThrough() != Stamps.NONE && salvaged.lastRecovery() != lastRecovery) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The node of this salvage had not heard of the cluster's last recovery or restore, so the table may lack more of"
+                            + " its changes. Start that node once more, let it stop, and salvage again. If you cannot, remove the"
+                            + " lines' \"salvaged\" fields: they are then saved over any newer values.");
         }
     }
 

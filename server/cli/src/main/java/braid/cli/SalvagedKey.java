@@ -31,6 +31,9 @@ final class SalvagedKey {
     private boolean touched;
     private boolean changed;
 
+    /** Whether it had a change when the earlier put began. That casts no doubt on what the put then saved. */
+    private boolean changedBefore;
+
     SalvagedKey(int partition) {
         this.partition = partition;
     }
@@ -51,7 +54,7 @@ final class SalvagedKey {
         if (stamp <= keptThrough) {
             return;
         } else if (stamp <= begun) {
-            changed = true;
+            changedBefore = true;
             return;
         }
         touched = true;
@@ -79,7 +82,7 @@ final class SalvagedKey {
 
     /** Returns whether it has a change that is not known to come from the file. */
     boolean hasChanged() {
-        return changed;
+        return changed || changedBefore;
     }
 
     boolean wasSaved(int line) {
@@ -93,7 +96,7 @@ final class SalvagedKey {
 
     /** Returns whether its last change in the table is stamped before a salvaged one, like one that the survivor had not committed. */
     boolean looksOlder() {
-        return touched && changed && lastStamp <= lastSalvagedStamp;
+        return touched && hasChanged() && lastStamp <= lastSalvagedStamp;
     }
 
     /** Returns whether it has a change from after the earlier put began. */

@@ -1,6 +1,7 @@
 package braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.json.Salvaged;
 import braid.local.ClusterPlan;
@@ -106,6 +107,16 @@ class InterruptedSalvageTest {
     }
 
     @Test
+    void aResumedSaveRepeatsNoLineOfAKeyThatHadChangedBefore() throws IOException {
+        write("b", "newer");
+        String begun = resumeOf(put(0, 5, "--outdated", "save"));
+
+        put(0, 7, "--outdated", "save", "--resume", begun).succeeded();
+
+        assertThat(read()).containsExactly("n=newer", "b=newer", "a=1", "b=1", "n=1", "a=2", "b=2", "a=1", "b=3");
+    }
+
+    @Test
     void theSecondPieceOfAFileIsNotTakenForOutdated() throws IOException {
         String begun = resumeOf(skip(0, 4));
 
@@ -136,6 +147,23 @@ class InterruptedSalvageTest {
         assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "n=1", "a=2", "b=2");
     }
 
+    /** A known issue, so it is expected to fail at its symptom. Once it does not, remove its line from the README. */
+    @Test
+    void aResumedPutRepeatsNoLineWithoutAKey() throws IOException {
+        Path file = Files.writeString(
+                folder.resolve(table),
+                "{\"key\": null, \"partition\": 0, \"timestamp\": 1, \"value\": \"keyless\", \"salvaged\": \"%s\"}"
+                        .formatted(new Salvaged(1, 2, 0, 0)));
+        shell.run("put", table, "--file", file).succeeded();
+
+        shell.run("put", table, "--file", file, "--resume", "0").succeeded();
+
+        long saved = read().stream().filter(each -> each.endsWith("=keyless")).count();
+        assertThatThrownBy(() -> assertThat(saved).isLessThan(2))
+                .as("the bug seems to be fixed")
+                .isInstanceOf(AssertionError.class);
+    }
+
     private Shell.Result skip(int from, int to, String... options) throws IOException {
         return put(
                 from,
@@ -149,7 +177,7 @@ class InterruptedSalvageTest {
         for (int i = from; i < to; i++) {
             String[] change = LOST.get(i).split("=", -1);
             lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
-                    .formatted(change[0], change[1], new Salvaged(1, firstStamp + i, i)));
+                    .formatted(change[0], change[1], new Salvaged(1, firstStamp + i, i, 0)));
         }
         Path file = Files.write(folder.resolve(table), lines);
         return shell.run(Stream.concat(Stream.of("put", table, "--file", file), Stream.of(options))

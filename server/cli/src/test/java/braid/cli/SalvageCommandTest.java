@@ -159,6 +159,39 @@ class SalvageCommandTest {
         }
     }
 
+    @Test
+    void aSalvageFromBeforeTheLastRecoveryIsRefused(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            for (String round : List.of("first", "second")) {
+                cluster.kill(2);
+                cluster.start(2);
+                cluster.awaitReady();
+                cluster.kill(2);
+                shell.run("put", "orders", "k", round).succeeded();
+                recoverFromNodeTwo(cluster);
+                Files.writeString(
+                        folder.resolve(round),
+                        shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders")
+                                .succeeded());
+                for (int node : List.of(0, 1)) {
+                    Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
+                    cluster.start(node);
+                }
+                cluster.awaitReady();
+            }
+
+            shell.run("put", "orders", "--file", folder.resolve("second")).succeeded();
+            for (String outdated : List.of("skip", "save", "time")) {
+                shell.run("put", "orders", "--file", folder.resolve("first"), "--outdated", outdated)
+                        .failedWith(ErrorCode.CONFLICT, "salvage again");
+            }
+
+            assertThat(read(cluster)).map(Change::valueText).containsExactly("second");
+        }
+    }
+
     /** To the node, a cluster that is down is like one that refuses its certificate: it hears of no recovery. */
     @Test
     void aNodeThatDidNotGetThroughToTheClusterIsNotSaidToHaveNothing(@TempDir Path folder) throws Exception {
@@ -194,9 +227,9 @@ class SalvageCommandTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp, 0)),
-                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1, 1)),
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2, 2))));
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp, 0, 0)),
+                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1, 1, 0)),
+                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2, 2, 0))));
 
             shell.run("put", "orders", "--file", file).succeeded();
 
