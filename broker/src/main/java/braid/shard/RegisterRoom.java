@@ -51,14 +51,22 @@ public final class RegisterRoom {
 
     private final Map<Kind, Long> bytes = new EnumMap<>(Kind.class);
     private long sharedBytes;
+    private int ofProducers;
+
+    /** Returns how many registers are about Kafka producers. */
+    int ofProducers() {
+        return ofProducers;
+    }
 
     /** Counts a change of one register. Null stands for none. */
     void replace(String key, @Nullable Bytes before, @Nullable Bytes after) {
         int keys = (after == null ? 0 : 1) - (before == null ? 0 : 1);
         long values = sizeOf(after) - sizeOf(before);
         sharedBytes += values + (long) keys * key.length();
+        Kind kind = Kind.of(key);
+        ofProducers += kind == Kind.PRODUCERS ? keys : 0;
         bytes.merge(
-                Kind.of(key),
+                kind,
                 keys == 0 ? values : values + (long) keys * Bytes.utf8(key).length(),
                 Long::sum);
     }

@@ -88,4 +88,8 @@ public final class Registers {
         Register old = register.value == null ? byKey.remove(register.key) : byKey.put(register.key, register);
         room.replace(register.key, old == null ? null : old.value, register.value);
     }
+
+    int ofProducers() {
+        return room.ofProducers();
+    }
 }

@@ -347,6 +347,11 @@ public final class Shard implements StateMachine {
         return room;
     }
 
+    /** Returns whether this node's heap lets its shards remember more Kafka producers. */
+    public boolean hasRoomForProducers() {
+        return shards.writerRoom.hasRoomForProducers();
+    }
+
     WriterRoom writerRoom() {
         return shards.writerRoom;
     }

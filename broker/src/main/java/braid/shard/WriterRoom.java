@@ -17,9 +17,13 @@ final class WriterRoom {
     private static final long MEASURE_MICROS = 100_000;
     private static final int RETRY_MILLIS = 500;
 
+    /** With its part of the last checkpoint. */
+    private static final int PRODUCERS_REGISTER_BYTES = 512;
+
     private final Shards shards;
     private long measureAt = Long.MIN_VALUE;
     private long bytes;
+    private long producersRegisters;
     private int replicas = 1;
 
     WriterRoom(Shards shards) {
@@ -44,6 +48,13 @@ final class WriterRoom {
                 : null;
     }
 
+    /** A last resort, and no share: Kafka producers are forgotten too slowly to give memory back. */
+    boolean hasRoomForProducers() {
+        measure();
+        return producersRegisters * PRODUCERS_REGISTER_BYTES
+                < shards.context.host().heapBytes() / 2;
+    }
+
     private int sessionsWithin(long share, Shard shard) {
         measure();
         return bytes <= share
@@ -57,6 +68,9 @@ final class WriterRoom {
             measureAt = now + MEASURE_MICROS;
             List<Shard> all = shards.all();
             bytes = all.stream().mapToLong(shard -> shard.sessions().bytes()).sum();
+            producersRegisters = all.stream()
+                    .mapToLong(shard -> shard.registers().ofProducers())
+                    .sum();
             replicas = Math.max(1, all.size());
         }
     }

@@ -497,6 +497,12 @@ final class ProducerSequences {
                         ErrorCode.OVERLOADED,
                         "Too many Kafka producers have written in the last 15 minutes. Reuse producers, or wait.");
             }
+            if (!shard.hasRoomForProducers()) {
+                throw new BraidException(
+                        ErrorCode.OVERLOADED,
+                        "The Kafka producers that node %d remembers take half of its heap. Reuse producers, or give it a larger heap."
+                                .formatted(context.self()));
+            }
             marks++;
         }
         gaps.close(key);

@@ -72,6 +72,34 @@ class KafkaProducersTest {
     }
 
     @Test
+    void newProducersWaitOnceTheKnownOnesTakeHalfOfTheHeap() {
+        fillASmallHeap();
+
+        assertThat(produce(0, 20_000, 0, "new")).contains(ErrorCode.OVERLOADED);
+        assertThat(produce(0, 1, SHARDS, "known")).isEmpty();
+        cluster.nodes.forEach(node -> node.host.setHeapBytes(1L << 30));
+        assertThat(produce(0, 20_000, 0, "new")).isEmpty();
+        assertThat(valuesIn(0)).filteredOn(value -> !value.equals("other")).containsExactly("known", "new");
+    }
+
+    @ExpectedToFail
+    void andGoOnWhenThoseHaveLongBeenIdle() {
+        fillASmallHeap();
+        world.runFor(Duration.ofMinutes(16));
+        assertThat(produce(0, 1, SHARDS, "known")).isEmpty();
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(produce(0, 20_000, 0, "new")).as(ExpectedToFail.SYMPTOM).isEmpty();
+    }
+
+    private void fillASmallHeap() {
+        start(1, 3);
+        introduce(1, 8_100);
+        cluster.nodes.forEach(node -> node.host.setHeapBytes(6 << 20));
+        world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
     void idleProducersMakeRoomThoughAClockWasAhead() {
         start(1, 3);
         stepClocks(Duration.ofDays(2));
