@@ -37,7 +37,15 @@ The other four were traced with copies of the tests, against the journal from be
 None of the four showed lost data or a wrong answer. The first two are the fix's real cost: a slow disk acts as one that is twice as slow, and under a flood waits grow by more than that.
 Halving those tests' sync times would pass them, but would ease them. To sync the mark beside the records, and not after them, would save the wait, but a power cut could then leave a mark ahead of a torn write, which reads as damage (by reasoning, not built).
 
-So the fix was not landed, and the bug stays open. It needs shorter waits behind a flood on slow disks, a setup for `ConsentTest` that does not rest on the race, and the cause of the readers' excess.
+In the lead's benchmark it was cheap. These are three runs each of Tidewell, in turn. Acknowledgements had a p99 of 40 ms in both.
+
+| | Before | With the fix |
+| --- | --- | --- |
+| Readers' p50, ms | 24.4, 24.3, 24.3 | 25.7, 25.6, 24.6 |
+| Readers' p99, ms | 37.9, 37.9, 37.6 | 39.4, 39.2, 37.6 |
+| Servers' cores | 7.3, 7.1, 7.1 | 7.3, 7.4, 6.8 |
+
+Because of the four tests the fix was not landed, and the bug stays open. It needs shorter waits behind a flood on slow disks, a setup for `ConsentTest` that does not rest on the race, and the cause of the readers' excess.
 The session had 25 minutes for this, and a run of the suites took 11, so none of these was tried. Nor were the tests on real nodes, or full disks that copy on write, where a mark without room would hold up commits.
 
 **Tests.** `TwoLostDisksTest.soDoesOneThatIsDamagedAfterAPowerCut` failed without the fix. `TornOrDamagedTest.soIsDamageToTheLastWrite` is expected to fail.
