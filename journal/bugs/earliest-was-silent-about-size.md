@@ -34,7 +34,7 @@ For one session the manual's "are refused" was cut to "differ". It is back. Each
 - `group seek --to earliest` still moves a Kafka group there, and now prints the notice.
 - A group that resumes is not refused for what was removed before it joined.
 
-**What that costs.** While the limit trims a table, its topic refuses every start at `earliest`. That is new for pinned tables, which Apache Kafka would serve. The refusal lasts until a later file of the shard is past retention.
+**What that costs.** While the limit trims a table, its topic refuses every start at `earliest`. That is new for pinned tables, which Apache Kafka would serve. The refusal [ends with their retention](earliest-was-refused-long-after-retention.md).
 A new group at `latest` starts at the end when it asks, and not at its join, if size has emptied the partition. One that adds such a topic can get the error.
 
 **Tests.** `UnevenTrimsTest.soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes` and `KafkaStartsTest.norBehindRemovedOnesUntilItIsSoughtThereAndTold` fail without it.

@@ -99,6 +99,7 @@ public final class Retention {
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
+            ledgerOf(shard).watchStamps(shard);
             Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
@@ -176,7 +177,7 @@ public final class Retention {
                             through,
                             Math.min(through, old),
                             ClosedEnds.of(shard).silentAt(old),
-                            through > old && mayBeTrimmedBySize(through));
+                            through > old && !ledger.isPastRetention(through) && mayBeTrimmedBySize(through));
                 });
     }
 

@@ -37,6 +37,7 @@ final class TrimProposer {
     private final SettingsCheck settingsCheck;
     private final TrimNotes notes;
     private final Map<Integer, Heard> heard = new TreeMap<>();
+    private final StampAges ages = new StampAges();
     private long watchedStart = -1;
     private long watchedSinceMicros;
     private boolean isFirstWatched;
@@ -103,6 +104,17 @@ final class TrimProposer {
                 : shard.logs().history().trimmedThrough();
         long decided = Math.max(lapsedThrough, pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().lapsed);
         return Math.max(decided, logged == null ? byAgeAlone : logged.through());
+    }
+
+    /** Followers do this too, since they may lead next. */
+    void watchStamps(Shard shard) {
+        long last = Math.max(shard.logs().lastStamp(), shard.logs().history().latest().openStart());
+        ages.note(last, context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
+    }
+
+    /** Unlike {@link #lapsedThrough}, this needs no file that lives to be old, and says nothing of other shards. */
+    boolean isPastRetention(long stamp) {
+        return stamp <= ages.oldThrough(context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
     }
 
     /** Makes the trims that are decided from now on wait for a head start. */

@@ -238,6 +238,59 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
+    void theRefusalEndsWithTheRetentionThoughTheLimitLeavesNoFileToAge() {
+        FindOffset earliest = loseAYoungChangeToTheLimit();
+
+        floodFor(Duration.ofMinutes(11));
+
+        assertThat(world.await(cluster.operator.call(earliest)).beginning()).isPositive();
+    }
+
+    @ExpectedToFail
+    void alsoIfTheNodesRestartMeanwhile() {
+        FindOffset earliest = loseAYoungChangeToTheLimit();
+
+        floodFor(Duration.ofMinutes(5));
+        cluster.nodes.forEach(SimNode::restart);
+        pass(15);
+        floodFor(Duration.ofMinutes(6));
+
+        assertThat(world.await(cluster.operator.call(earliest)).beginning())
+                .as(ExpectedToFail.SYMPTOM)
+                .isPositive();
+    }
+
+    @Test
+    void butNotBecauseTheClocksJump() {
+        FindOffset earliest = loseAYoungChangeToTheLimit();
+
+        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+        floodFor(Duration.ofMinutes(5));
+
+        assertThat(world.await(cluster.operator.call(earliest)).beginning()).isZero();
+    }
+
+    private FindOffset loseAYoungChangeToTheLimit() {
+        start(new Plan(3, 2, new Policy(Duration.ofMinutes(10), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
+        world.await(cluster.operator.admin().createTable("billing", 20, "", 2));
+        world.await(cluster.operator.writer().put("billing", keyIn(1), "young"));
+        while (trimmedThroughIn(1) == 0) {
+            flood();
+        }
+        var earliest = new FindOffset(
+                world.await(cluster.operator.describe("billing")).id(), 1, Goal.EARLIEST, 0);
+        assertThat(world.await(cluster.operator.call(earliest)).isTrimmedBySize()).isTrue();
+        return earliest;
+    }
+
+    private void floodFor(Duration time) {
+        for (int minute = 0; minute < time.toMinutes(); minute++) {
+            flood();
+            pass(45);
+        }
+    }
+
+    @Test
     void alsoOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
         floodOneShard();
         keep(Policy.DEFAULT.retention(), 0);
