@@ -108,13 +108,16 @@ final class TrimProposer {
 
     /** Followers do this too, since they may lead next. */
     void watchStamps(Shard shard) {
-        long last = Math.max(shard.logs().lastStamp(), shard.logs().history().latest().openStart());
+        long last = Math.max(
+                shard.logs().lastStamp(), shard.logs().history().latest().openStart());
         ages.note(last, context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
     }
 
     /** Unlike {@link #lapsedThrough}, this needs no file that lives to be old, and says nothing of other shards. */
     boolean isPastRetention(long stamp) {
-        return stamp <= ages.oldThrough(context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
+        return stamp
+                <= ages.oldThrough(
+                        context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
     }
 
     /** Makes the trims that are decided from now on wait for a head start. */

@@ -171,7 +171,8 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         public String whyNoBeginning() {
             if (stranded == 0) {
                 return ("retention.size has removed changes before their retention was over. To go without them, seek to offset %d"
-                                + " or to a later time, or run 'braid group seek GROUP --to earliest'.")
+                                + " or to a later time in the consumer. If 'braid group list' shows its group, you can instead stop it and run"
+                                + " 'braid group seek GROUP --feed TOPIC --stream PARTITION --to earliest --force'.")
                         .formatted(beginningOfKept());
             }
             return ("%d kept changes lie among others that retention has removed, and Kafka cannot read across those."

@@ -296,7 +296,8 @@ final class Commits {
                                 firstJoinMillis,
                                 each.generation() != last.number(),
                                 hasProgress,
-                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())))));
+                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())),
+                                !record.members().isEmpty())));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));

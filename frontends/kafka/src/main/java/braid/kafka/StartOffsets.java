@@ -46,8 +46,15 @@ record StartOffsets(
      *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
      * @param lostAfter as in a ticket, if the group was stopped by a loss while it had the topic
+     * @param hasMembers if not, its consumers assign, and the one that asks may be new though others have committed
      */
-    record Past(JoinPoint since, long firstJoinMillis, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
+    record Past(
+            JoinPoint since,
+            long firstJoinMillis,
+            boolean hasRebalanced,
+            boolean hasProgress,
+            long lostAfter,
+            boolean hasMembers) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {
@@ -201,7 +208,7 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
             boolean keepsOlder = first.changes() < older || first.passesOverChanges();
             boolean isOwedAll = allCameAfterFirstJoin && !first.passesOverChanges();
-            long beginning = allCameAfterFirstJoin ? first.beginning() : first.beginningOfKept();
+            long beginning = allCameAfterFirstJoin || !past.hasMembers ? first.beginning() : first.beginningOfKept();
             return keepsOlder && !isOwedAll && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
                     : new Start(Math.min(beginning, Numbering.of(first).offsetAt(older)), !keepsOlder);

@@ -667,6 +667,40 @@ final class KafkaStartsTest extends Story {
         assertThat(starts("quiet").get(0)).isEqualTo(1);
     }
 
+    @Test
+    void secondWorkerThatAssignsIsNotStartedBehindRemovedRecords() {
+        commitInOnePartitionAndLoseTheOtherToTheLimit(false);
+
+        assertThat(starts("pinned")).as("0 has expired").containsExactly(1L, 0L);
+
+        var behind = SeekOptions.to(Start.earliest()).feed("pinned").stream(1);
+        world.await(cluster.operator.groups().seek(group, behind));
+        assertThat(starts("pinned")).as("as the refusal advises").containsExactly(1L, 1L);
+    }
+
+    @ExpectedToFail
+    void norIsAMemberThatFirstAsksAfterAnotherHasCommitted() {
+        commitInOnePartitionAndLoseTheOtherToTheLimit(true);
+
+        assertThat(starts("pinned").get(1)).as(ExpectedToFail.SYMPTOM).isIn(NO_OFFSET, 0L);
+    }
+
+    private void commitInOnePartitionAndLoseTheOtherToTheLimit(boolean asAMember) {
+        startWithAQuietTableAndASizeLimit();
+        world.await(cluster.operator.admin().createTable("pinned", 20, "", 2));
+        world.await(cluster.operator.writer().put("pinned", keyIn(1), "trimmed"));
+        var oldest =
+                new FindOffset(world.await(cluster.operator.describe("pinned")).id(), 1, Goal.EARLIEST, 0);
+        floodOutTheQuietTable();
+        assertThat(world.await(cluster.operator.call(oldest)).isTrimmedBySize()).isTrue();
+        world.await(cluster.operator.writer().put("pinned", keyIn(0), "kept"));
+        connect();
+        if (asAMember) {
+            join("pinned");
+        }
+        commit("pinned", "", 1);
+    }
+
     private void startWithAQuietTableAndASizeLimit() {
         start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
         Table quiet = cluster.createTable("quiet", 20, "", 1);

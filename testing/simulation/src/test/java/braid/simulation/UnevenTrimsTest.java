@@ -277,9 +277,10 @@ class UnevenTrimsTest extends Story {
         while (trimmedThroughIn(1) == 0) {
             flood();
         }
-        var earliest = new FindOffset(
-                world.await(cluster.operator.describe("billing")).id(), 1, Goal.EARLIEST, 0);
-        assertThat(world.await(cluster.operator.call(earliest)).isTrimmedBySize()).isTrue();
+        var earliest =
+                new FindOffset(world.await(cluster.operator.describe("billing")).id(), 1, Goal.EARLIEST, 0);
+        assertThat(world.await(cluster.operator.call(earliest)).isTrimmedBySize())
+                .isTrue();
         return earliest;
     }
 
