@@ -53,3 +53,7 @@ Each row is one run. With the `Hash` balancer, or a call for each value, nothing
 **What a guard in the shards would add.** Nothing here. In the last rows one node saw every batch, forgot no key and never restarted, so its guard knew all that a shard's could. kafka-go dates a record when it sends it.
 So an older value that leaves a millisecond late has the later timestamp, and looks like a sound second call. Only to refuse every key that changes partition would be exact, and that fails the producers that await each answer.
 A guard in the shards would still catch other clients across a failover. It was not built.
+
+**A regression of that fix,** found by its tester on real clients (t4fix2/01). Once one key of such a circle had moved, the guard held all its displaced keys against it until the node restarted.
+A mended program had up to 72% of its new keys refused. Now only a key that moves on one connection has that effect, and only for that connection, as in 0.6.0. Across connections just the key's own timestamps are compared.
+The table above was measured before this change. `KeyOrderTest.aMovedKeyIsNotHeldAgainstTheNextConnection` and the test after it show it.

@@ -38,10 +38,11 @@ final class KeyOrder {
     /**
      * A batch, without its records.
      *
-     * @param source stands for the producer and the table
+     * @param source stands for the table and the producer, or for all that cannot be told from it
+     * @param sender stands for the table and for one producer at most. Nothing lasting is held against a wider circle.
      * @param saved completes with whether the batch was saved
      */
-    record Sent(long source, int partition, CompletableFuture<Boolean> saved) {}
+    record Sent(long source, long sender, int partition, CompletableFuture<Boolean> saved) {}
 
     /** What is known of a producer beyond its keys in the table. */
     private static final class Source {
@@ -93,8 +94,9 @@ final class KeyOrder {
                 }
             }
             if (earlier != null && earlier.partition != batch.partition) {
-                source.movesKeys = true;
-                if (change.timestamp() <= timestamps[slot] || !earlier.saved.getNow(true)) {
+                boolean isOwn = earlier.sender == batch.sender;
+                source.movesKeys |= isOwn;
+                if (change.timestamp() <= timestamps[slot] || (isOwn && !earlier.saved.getNow(true))) {
                     throw new BraidException(
                             ErrorCode.INVALID_ARGUMENT,
                             "The producer sent one key to partitions %d and %d at once, so the order of its records is lost.%s"
@@ -125,7 +127,7 @@ final class KeyOrder {
     }
 
     private Source sourceOf(Sent batch) {
-        Source source = sources.computeIfAbsent(batch.source, unknown -> new Source());
+        Source source = sources.computeIfAbsent(batch.sender, unknown -> new Source());
         if (sources.size() > SOURCES) {
             sources.remove(sources.keySet().iterator().next());
         }

@@ -189,7 +189,7 @@ final class Produce {
         }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
         if (Topics.partitionsOf(table) > 1) {
-            Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
+            Sent sent = sent(table, decoded.batch(), data.index(), saved);
             CompletableFuture<?> earlier = checkKeyOrder(table, sent, decoded);
             if (earlier != null) {
                 return earlier;
@@ -228,12 +228,13 @@ final class Produce {
      * A producer without an id is known by its connection, if its kind of client keeps to one. kafka-go sends each partition's
      * batch on any of several, and has no name to be known by.
      */
-    private long sourceOf(Feed table, RecordBatch batch) {
+    private Sent sent(Feed table, RecordBatch batch, int partition, CompletableFuture<Boolean> saved) {
         boolean mayBeKafkaGo =
                 SkipGuard.isNeededFor(call) && !call.head().clientId().startsWith("sarama");
-        long producer =
-                batch.hasProducerId() ? batch.producerId() : mayBeKafkaGo ? call.client() : call.connection().id;
-        return producer ^ ((long) table.id() << Integer.SIZE);
+        long sender = batch.hasProducerId() ? batch.producerId() : call.connection().id;
+        long source = mayBeKafkaGo && !batch.hasProducerId() ? call.client() : sender;
+        long ofTable = (long) table.id() << Integer.SIZE;
+        return new Sent(source ^ ofTable, sender ^ ofTable, partition, saved);
     }
 
     private CompletableFuture<Long> save(

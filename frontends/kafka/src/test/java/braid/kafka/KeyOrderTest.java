@@ -17,6 +17,7 @@ class KeyOrderTest {
     private static final long PRODUCER = 1;
 
     private final KeyOrder order = new KeyOrder();
+    private long connections;
 
     @Test
     void producerThatMovesKeysIsRefusedThoughItsKeyWasDisplaced() {
@@ -59,6 +60,29 @@ class KeyOrderTest {
         assertThat(send(PRODUCER, "another", 0, 5, completedFuture(true))).isNull();
     }
 
+    @Test
+    void aMovedKeyIsNotHeldAgainstTheNextConnection() {
+        moveAKey();
+        connections++;
+
+        assertThatNewKeysOfOneMomentPass();
+    }
+
+    @Test
+    void norAgainstEitherOfTwoProgramsThatPlaceItDifferently() {
+        assertThat(send(PRODUCER, "moved", 0, 1, completedFuture(false))).isNull();
+        connections++;
+        assertThat(send(PRODUCER, "moved", 1, 2, completedFuture(true))).isNull();
+
+        assertThatNewKeysOfOneMomentPass();
+    }
+
+    private void assertThatNewKeysOfOneMomentPass() {
+        for (int key = 0; key < 20_000; key++) {
+            assertThat(send(PRODUCER, "new" + key, 0, 3, completedFuture(true))).isNull();
+        }
+    }
+
     private void moveAKey() {
         assertThat(send(PRODUCER, "moved", 0, 1, completedFuture(true))).isNull();
         assertThat(send(PRODUCER, "moved", 1, 2, completedFuture(true))).isNull();
@@ -75,6 +99,7 @@ class KeyOrderTest {
             long producer, String key, int partition, long timestamp, CompletableFuture<Boolean> saved) {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(record, Bytes.utf8(key), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
-        return order.admit(new Sent(producer, partition, saved), record.view());
+        long connection = producer + (connections << Integer.SIZE);
+        return order.admit(new Sent(producer, connection, partition, saved), record.view());
     }
 }
