@@ -57,3 +57,6 @@ A guard in the shards would still catch other clients across a failover. It was 
 **A regression of that fix,** found by its tester on real clients (t4fix2/01). Once one key of such a circle had moved, the guard held all its displaced keys against it until the node restarted.
 A mended program had up to 72% of its new keys refused. Now only a key that moves on one connection has that effect, and only for that connection, as in 0.6.0. Across connections just the key's own timestamps are compared.
 The table above was measured before this change. `KeyOrderTest.aMovedKeyIsNotHeldAgainstTheNextConnection` and the test after it show it.
+
+**A second one** (t4fix2/02): a backfill with its own timestamps could never be run again with a mended partitioner, since its first run's keys did not age. Keys of another connection now count only while that is open.
+`KeyOrderTest.aBackfillCanBeRunAgainWithAnotherPartitionerOnceTheFirstRunHasEnded` shows it.

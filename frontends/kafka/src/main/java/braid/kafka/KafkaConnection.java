@@ -116,6 +116,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile String account = "";
 
     private @Nullable Exchange exclusive;
+    /** Set once the connection has closed. Whoever keeps it does not keep the connection. */
+    final AtomicBoolean hasEnded = new AtomicBoolean();
+
     private Runnable closeListener = () -> {};
     private boolean advancing;
     private boolean awaitingMemory;
@@ -471,6 +474,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void onClosed() {
+        hasEnded.set(true);
         if (awaitsAnswersToWrites) {
             errand.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ final class KeyOrder {
      * @param sender stands for the table and for one producer at most. Nothing lasting is held against a wider circle.
      * @param saved completes with whether the batch was saved
      */
-    record Sent(long source, long sender, int partition, CompletableFuture<Boolean> saved) {}
+    record Sent(
+            long source, long sender, BooleanSupplier senderHasLeft, int partition, CompletableFuture<Boolean> saved) {}
 
     /** What is known of a producer beyond its keys in the table. */
     private static final class Source {
@@ -82,6 +84,9 @@ final class KeyOrder {
             long hash = HASH.hash(change.array(), change.keyOffset(), change.keyLength(), batch.source);
             int slot = slotOf(hash);
             Sent earlier = hashes[slot] == hash ? batches[slot] : null;
+            if (earlier != null && earlier.sender != batch.sender && earlier.senderHasLeft.getAsBoolean()) {
+                earlier = null; // It may be of an earlier run, with the same timestamps and another partitioner.
+            }
             if (earlier == null && source.movesKeys) {
                 if (change.timestamp() <= source.displacedTimestamp) {
                     throw new BraidException(

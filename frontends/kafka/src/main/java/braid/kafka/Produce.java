@@ -234,7 +234,7 @@ final class Produce {
         long sender = batch.hasProducerId() ? batch.producerId() : call.connection().id;
         long source = mayBeKafkaGo && !batch.hasProducerId() ? call.client() : sender;
         long ofTable = (long) table.id() << Integer.SIZE;
-        return new Sent(source ^ ofTable, sender ^ ofTable, partition, saved);
+        return new Sent(source ^ ofTable, sender ^ ofTable, call.connection().hasEnded::get, partition, saved);
     }
 
     private CompletableFuture<Long> save(

@@ -8,6 +8,8 @@ import braid.kafka.KeyOrder.Sent;
 import braid.model.ChangeFormat;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ class KeyOrderTest {
     private static final long PRODUCER = 1;
 
     private final KeyOrder order = new KeyOrder();
+    private final Set<Long> ended = new HashSet<>();
     private long connections;
 
     @Test
@@ -77,6 +80,18 @@ class KeyOrderTest {
         assertThatNewKeysOfOneMomentPass();
     }
 
+    @Test
+    void aBackfillCanBeRunAgainWithAnotherPartitionerOnceTheFirstRunHasEnded() {
+        assertThat(send(PRODUCER, "order", 0, 20, completedFuture(true))).isNull();
+        connections++;
+        assertThatThrownBy(() -> send(PRODUCER, "order", 1, 20, completedFuture(true)))
+                .hasMessageContaining("partitions 0 and 1");
+
+        ended.add(PRODUCER);
+
+        assertThat(send(PRODUCER, "order", 1, 20, completedFuture(true))).isNull();
+    }
+
     private void assertThatNewKeysOfOneMomentPass() {
         for (int key = 0; key < 20_000; key++) {
             assertThat(send(PRODUCER, "new" + key, 0, 3, completedFuture(true))).isNull();
@@ -100,6 +115,7 @@ class KeyOrderTest {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(record, Bytes.utf8(key), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
         long connection = producer + (connections << Integer.SIZE);
-        return order.admit(new Sent(producer, connection, partition, saved), record.view());
+        return order.admit(
+                new Sent(producer, connection, () -> ended.contains(connection), partition, saved), record.view());
     }
 }
