@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
@@ -149,6 +150,30 @@ class FreeingRoomTest extends Story {
     void alsoIfTheOneThatDisagreesHearsTheOthersLate(int firstToFill) {
         Runnable delay = () -> world.network().delay(node(firstToFill).name(), Duration.ofMillis(600));
         assertThat(filesLeftOfTwo(firstToFill, delay)).isEqualTo(1);
+    }
+
+    /** Whether it shows depends on who leads, so each link is cut in a cluster of its own. */
+    @ExpectedToFail
+    void alsoIfTwoOfThemCannotHearEachOther() {
+        assertThat(filesLeftOfTwo(0, () -> pass(30))).isEqualTo(1);
+
+        List<Long> left = new ArrayList<>();
+        for (int firstToFill = 0; firstToFill < 3; firstToFill++) {
+            for (int link = 0; link < 3; link++) {
+                left.add(new FreeingRoomTest().filesLeftAfterACut(firstToFill, link));
+            }
+        }
+        assertThat(left).as(ExpectedToFail.SYMPTOM).doesNotContain(0L);
+    }
+
+    private long filesLeftAfterACut(int firstToFill, int link) {
+        long left = filesLeftOfTwo(firstToFill, () -> {
+            network.cut(node(link).name(), node((link + 1) % 3).name());
+            pass(30);
+            network.heal();
+        });
+        everyPromiseWasKept();
+        return left;
     }
 
     /** The second file is the larger, except on the disk that fills first. The limit leaves room for one. */

@@ -4,6 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.catalog.Catalog;
+import braid.model.Table;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Change;
+import braid.client.Batch;
 import braid.access.Security;
 import braid.client.BraidClient;
 import braid.config.NodeConfig;
@@ -216,6 +226,61 @@ final class FrontendTokenTest {
         world.runUntil(described::isDone);
 
         assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+    }
+
+    @ExpectedToFail
+    void aTokenThatHasRevokedItselfReadsNoLaterChange() {
+        world.await(admin.admin().createTable("orders", 1));
+        String secret = world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.ADMIN, "*"))));
+        world.runFor(Duration.ofSeconds(1));
+        BraidClient leaver = BraidClient.builder()
+                .servers(SimNode.addressOf(1))
+                .token(secret)
+                .loop(host.loop(), host.network())
+                .build();
+        Reader reader = world.await(leaver.openReader(ReadOptions.feed("orders")));
+        world.runFor(Duration.ofSeconds(1));
+
+        world.await(leaver.tokens().revoke("leaver"));
+        world.runFor(Duration.ofMillis(200));
+        world.await(admin.writer().put("orders", "later", "value"));
+
+        List<Change> got = new ArrayList<>();
+        Throwable end = catchThrowable(() -> world.runUntil(() -> {
+            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                got.addAll(batch.changes());
+            }
+            return false;
+        }));
+        assertThat(end).hasMessageContaining("was revoked");
+        assertThat(got).as(ExpectedToFail.SYMPTOM).isEmpty();
+    }
+
+    @ExpectedToFail
+    void aHealthyShardTakesWritesThroughALongOutageOfTheCatalog() throws IOException {
+        for (int node = 3; node < 6; node++) {
+            start(node);
+        }
+        Table orders = world.await(admin.admin().createTable("orders", 48)).tables().get(0);
+        world.runFor(Duration.ofMinutes(2));
+        Map<Integer, List<Integer>> replicas = world.await(admin.admin().status()).shards().stream()
+                .collect(Collectors.toMap(ShardStatus::shard, ShardStatus::replicas));
+        List<Integer> dead = replicas.get(Catalog.SHARD).stream().filter(node -> node != 1).limit(2).toList();
+        String key = IntStream.range(0, 1_000)
+                .mapToObj(i -> "key" + i)
+                .filter(each -> !replicas.get(orders.shardOf(orders.partitionOf(Bytes.utf8(each)))).containsAll(dead))
+                .findFirst()
+                .orElseThrow();
+        world.await(admin.writer().put("orders", key, "before"));
+
+        dead.forEach(node -> world.host("node" + node).kill());
+        world.runFor(Duration.ofSeconds(5));
+        world.await(admin.writer().put("orders", key, "early"));
+        world.runFor(Duration.ofSeconds(65));
+        var late = admin.writer().put("orders", key, "late");
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(late).as(ExpectedToFail.SYMPTOM).isCompleted();
     }
 
     /** librdkafka gives up its queued requests if a handshake is broken off. */

@@ -49,6 +49,25 @@ final class LookalikesTest extends Story {
                 .isEmpty();
     }
 
+    /** Node 0 is the first of nodes that are stopped in turn for the restore. */
+    @ExpectedToFail
+    void norBesideTheBackupOfANodeThatTheyRecordAsAbsent() {
+        start(3, 2, 20, 1);
+        pass(1);
+        SimDisk.Image backup = backUp().get(0);
+        assertThat(isSaved("given up")).isTrue();
+        node(0).host.kill();
+        pass(15);
+        List<SimDisk.Image> folders = new ArrayList<>(backUp());
+        folders.set(0, backup);
+
+        restore(folders, Duration.ZERO);
+
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .as(SYMPTOM)
+                .isEmpty();
+    }
+
     @ExpectedToFail
     void anAbsentVoterStandsInForOneWhoseDiskHangs() {
         start(3, 2, 20, 1);

@@ -65,6 +65,16 @@ class ManyWritersTest extends Story {
         }
     }
 
+    @ExpectedToFail
+    void aWriterIsRememberedThroughFewerThanTenThousandOthers() {
+        while (saved.size() < MORE_THAN_FIT) {
+            assertThat(sendFromNewWriters()).isEmpty();
+            pass(3);
+        }
+
+        assertThat(remembered().get(0)).as(ExpectedToFail.SYMPTOM).isTrue();
+    }
+
     @Test
     void newWritersWaitWhileAllOthersAreAtWork() {
         List<ErrorCode> refusals = List.of();

@@ -280,6 +280,19 @@ class SoleCopyTest extends Story {
         assertRefusesToStart("accept-total-loss");
     }
 
+    @ExpectedToFail
+    void norOneThatAnswersTheRefusalOfLessDamageToTheSameShards() throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(2));
+        refusal();
+        make("accept-loss");
+        damage(VALUES.get(0));
+
+        Throwable second = catchThrowable(() -> Node.start(restarted(), node(0).config));
+
+        assertThat(second).as(ExpectedToFail.SYMPTOM).isNotNull();
+    }
+
     @Test
     void aStrayConsentHoldsNoSoundNodeUp() throws IOException {
         saveTheValuesAndStop();

@@ -151,6 +151,7 @@ final class ToldWritersTest extends Story {
         assertThat(produce(1, 0, "new", 3)).isNull();
         assertThat(values()).hasSize(8 - errors.size());
         assertThat(errors).allMatch(ErrorCode.WRITER_FORGOTTEN::equals);
+        assertThat(errors.size()).as("both are told, or neither").isEven();
         assertThat(errors).as(ExpectedToFail.SYMPTOM).isEmpty();
     }
 
