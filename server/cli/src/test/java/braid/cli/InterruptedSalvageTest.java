@@ -164,6 +164,21 @@ class InterruptedSalvageTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /** A known issue too. The other writer's value is the one that the put would have saved next. */
+    @Test
+    void aResumedPutKeepsAnEqualValueOfAWriterThatWasNotPaused() throws IOException {
+        String begun = resumeOf(skip(0, 3));
+        write("a", "2");
+
+        skip(0, 7, "--resume", begun);
+
+        List<String> ofTheKey = read().stream().filter(each -> each.startsWith("a=")).toList();
+        assertThat(ofTheKey).startsWith("a=1", "a=2");
+        assertThatThrownBy(() -> assertThat(ofTheKey).endsWith("a=2"))
+                .as("the bug seems to be fixed")
+                .isInstanceOf(AssertionError.class);
+    }
+
     private Shell.Result skip(int from, int to, String... options) throws IOException {
         return put(
                 from,

@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
@@ -130,6 +131,21 @@ final class NewGroupsTest extends Story {
         lose(() -> {});
 
         assertThat(workOnce(own(between))).containsExactly("newer");
+    }
+
+    @ExpectedToFail
+    void soDoesOneAtTheLatestWhoseGroupLostNothing() {
+        writeTwice();
+        world.await(world.await(client.joinAsync(own(Start.latest()))).leave());
+        pass(1);
+        lose(() -> {});
+        world.await(client.writer().put(feed, "newest", "value"));
+
+        Throwable refusal = catchThrowable(() -> workOnce(own(Start.latest())));
+
+        world.await(client.groups().resume(inLostShard));
+        assertThat(workOnce(own(Start.latest()))).containsExactly("newest");
+        assertThat(refusal).as(ExpectedToFail.SYMPTOM).isNull();
     }
 
     @Test
