@@ -8,6 +8,7 @@ import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
+import braid.shard.ShardProtocol.ClosePast;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.simulation.check.Write;
@@ -179,6 +180,37 @@ final class NewGroupsTest extends Story {
 
         assertThat(keysGivenTo(worker)).containsExactly("newest");
         assertThat(worker.streams()).hasSize(3);
+    }
+
+    /** The first join makes the group, but does not get the feed's shard to stamp above that. */
+    @ExpectedToFail
+    void aLostGroupSkipsNothingUnderASlowClockThoughItsFirstJoinFailed() {
+        feed = GroupSetbacks.tableIn(cluster, 0);
+        leaderOf(0).setClockOffset(Duration.ofSeconds(-60));
+        pass(20);
+        world.await(client.writer().put("orders", keyIn(1), "by a sound clock"));
+        pass(1);
+        GroupOptions options = GroupOptions.of(inLostShard, feed).startingAt(Start.latest()).via(node(0).address());
+        String coordinator = leaderOf(1).name();
+        lose(() -> {
+            network.intercept((from, to, envelope, wire) -> {
+                if (!(from.equals(coordinator) && envelope.message() instanceof ClosePast)) {
+                    wire.accept(envelope, 0);
+                }
+            });
+            var first = client.joinAsync(options);
+            await(first::isDone);
+            world.await(world.await(client.joinAsync(options)).leave());
+            network.intercept(null);
+            world.await(client.writer().put(feed, "owed", "value"));
+        });
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> workOnce(options));
+        world.await(client.groups().resume(inLostShard));
+        pass(60);
+        world.await(client.writer().put(feed, "later", "value"));
+
+        assertThat(workOnce(options)).as(ExpectedToFail.SYMPTOM).startsWith("owed");
     }
 
     private Start startBeforeAnOutage() {
