@@ -427,3 +427,34 @@ The audit's were tried on planted faults in `LossTest`, and on five earlier reco
 | EA21 | `FencesTest` is **stricter:** the node must save its copy by itself. The other four are unchanged. `CutFollowersTest` and `TickTest` bound nothing that is promised, `ReaderLimitsTest` only orders its cases, and the cut file is Connect's own fault. |
 | 0.5.0's revocation in 60 s | Now a known issue with an expected failure. |
 | 0.5.0's others | Groups are EA7, jumps EA18 and the flood EA20. The 48 MiB and the left-out seeds were mended before. Kafka's `earliest` under a size limit, the slow stream's expiry, unnamed rollbacks, mirrors and joins are known issues with expected failures. A start's stamp may still follow any dating. |
+
+## Second reading of the last session
+
+A model that wrote none of these changes read each from its diff, those of the section above too. It ran no earlier form, and not the audit. Tests that only gained cases or assertions, or follow a new signature, are left out.
+
+| Test or model | Verdict |
+| --- | --- |
+| `GroupSetbacks` | **Looser.** A group with its own cursors may now be refused with no lost drop, at `latest` or any age. The old rule cannot hold beside [the fix](bugs/lost-drop-changed-a-start.md), since the survivor is the same with and without a lost drop. No skip is excused, and `earliest` is still never doubted. **Repaired:** what it no longer demands is an expected failure in `NewGroupsTest`, and a known issue. |
+| `UnevenTrimsTest.soIsOneWhoseRemoved…` | Stricter for tables. **Looser** for a feed with a stream for each shard, whose expected failure went though nothing had changed for it. **Restored** beside the new test. |
+| `ToldWritersTest`, now an expected failure | **Looser.** One of its two errors could end unnoticed. **Repaired:** both writers are told, or neither. |
+| `StoppedGroupsTest`, now an expected failure | As strict. Both groups must stop, or neither. |
+| `LookalikesTest`, two newer folders | As strict. The old form is fixed, and a plain test in `UnevenBackupsTest`. The absent node had no test, and has one now. |
+| `KafkaMembersTest` | As strict. The cut link now holds the join's second request, the only one that can fence. A new test holds either, on an open connection. |
+| `SoleCopyTest` | Stricter. A consent follows a refusal, as the manual has it, and a refusal must repeat. |
+| `SalvageCommandTest`, a wait before the kill | The same assertions. A node that is killed between being ready and deleting `no-news` now fails its salvage aloud, which [is a recorded cost](bugs/salvage-of-a-refused-node-found-nothing.md). |
+| `UnevenBackupsTest`, `FreeingRoomTest`, `SlowSurvivorTest`, `KafkaStartsTest`, `ReplicaTest`, `KeyOrderTest`, `Wire`, `Shop.java` | As strict. Helpers were extracted or gained an argument, with the same steps. |
+| `FencesTest`, `RivalHistories`, `PartitionReading`, `SimKafkaConsumer` | Stricter. |
+| `SimDisk` | A new fault, which only one test uses. |
+| The audit's `AnswerCheck`, `ReadCheck`, `LossScenarios` | Stricter. Each only adds a condition or shortens an excuse. The 15 s are not exact: the last round of waiting may end later. |
+| The audit's `LossTest` | As strict. Three older cases changed so that each breaks only the rule that it is about. |
+
+| Promise | Verdict |
+| --- | --- |
+| Revoking closes a token's connections | **Weakened, and not kept:** the revoking link [reads later changes](bugs/revoking-the-token-in-use-failed.md). **Restored** and listed. |
+| A shard remembers 10,000 writers | **Weakened** to "if the heap allows". **Restored** and listed. |
+| Hidden feeds are refused alike | **Narrowed** to their names. **Restored.** The bug was listed already. |
+| A reader of idle partitions costs no I/O | **Weakened** by a cut of words, which also took the heap's growth by windows. **Restored.** |
+| A group with its own cursors never stops | Replaced by the fix above. The new words stay, since workers need them, and the needless refusal is listed. |
+| Kafka's consumers are refused after a trim by size | Restored by its fixer, with one exception, which is listed again. |
+| The known issue of a size limit on cut-off full nodes | **Removed too early.** It [still loses files](bugs/size-limit-left-disks-full.md), and is back with a test. |
+| A node that refuses to start "changes nothing" | Cut, and kept in substance. It makes an empty file, and removes an early consent. |

@@ -14,3 +14,6 @@ A refusal that is new removes older consents and says so. A start without damage
 
 **Test.** `SoleCopyTest.aConsentFromBeforeTheRefusalIsNoneHoweverOftenTheNodeIsStarted` and the three after it failed without the fix.
 The older tests of a consent now let the node refuse first, as the manual has it.
+
+**Still open.** What is left was reproduced in the simulation: a refusal for the last write, a consent, and then damage to the first write, after which the node starts.
+`SoleCopyTest.norOneThatAnswersTheRefusalOfLessDamageToTheSameShards` is expected to fail. No fix was tried. The refusal's file could name where the journal ends.

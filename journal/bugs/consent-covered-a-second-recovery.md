@@ -15,3 +15,7 @@ It is no waste, since the second recovery may have lost what was salvaged.
 **Left,** by reading: while its consent is open, a rejoined node follows a rival recovery that the cluster overrules, so that the cluster's era is the same.
 
 **Test.** `ConsentTest.itCoversNoSecondRecoveryOfAShardWhileAnotherCannotBeCompared` failed without the fix.
+
+**Still open: lost data.** A second reader reproduced what is left, in the simulation. The cluster misses the node's report of its stop, and so gives it a shard back while its consent is open. Cut off, the node is made a survivor and
+acknowledges a write. A later recovery of the others' catalog overrules that, and the node deletes the write without a stop. If it first rejoins every shard, the write is kept.
+`ConsentLimitsTest.aConsentCoversNoChangeOfALaterRecoveryThatIsOverruled` is expected to fail. No fix was tried. A shard's comparison could be used up by its first discard.

@@ -40,3 +40,6 @@ A new group at `latest` starts at the end when it asks, and not at its join, if 
 **Tests.** `UnevenTrimsTest.soIsOneWhoseRemovedChangesAllCameBeforeItsKeptOnes` and `KafkaStartsTest.norBehindRemovedOnesUntilItIsSoughtThereAndTold` fail without it.
 The first was expected to fail, and demanded the refusal of a feed with a stream for each shard, which its neighbour forbids. It now asks a table's topic, with one shard and with two.
 On real nodes, librdkafka got the error from a hashed and a pinned table. Groups with commits or at `latest`, a later table, the feed and a sought group read on.
+
+**Still open.** A feed with a stream for each shard is as silent as before, also for someone who chose that number of streams for another reason. So a second reader put the old expected failure back, as
+`UnevenTrimsTest.aKafkaConsumerOfAFeedWithAStreamForEachShardIsToldWhatTheLimitHasRemoved`, and listed it. It cannot pass while such a feed is the only way to ask for what is kept.

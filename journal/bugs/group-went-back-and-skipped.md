@@ -38,5 +38,8 @@ Under wrong clocks, a worker with its own cursors and an age can get its error a
 **Later.** The check of the grant was [replaced](lost-drop-changed-a-start.md). Its needless error for an age could not be removed: `NewGroupsTest.aWorkerWithAnAgeIsToldOfALostDrop` makes a group anew with the same age
 through a slow node, so that it begins earlier, and loses it. The survivor holds the same as if nothing was lost. A build that did not doubt an age gave no error there.
 
-**Suspected, not reproduced.** If a shard fails between a group's making and the closing of its feed's shards, the next join finds the group and closes nothing. If a recovery then loses the group, under a
+**Open.** If a shard fails between a group's making and the closing of its feed's shards, the next join finds the group and closes nothing. If a recovery then loses the group, under a
 slow clock, it can start too late once it is resumed. It does get its error first. A fix needs a stored mark, for which there was no time.
+
+A second reader reproduced that in the simulation, with the feed's leader a minute behind. If the first join succeeds, nothing is skipped.
+`NewGroupsTest.aLostGroupSkipsNothingUnderASlowClockThoughItsFirstJoinFailed` is expected to fail.

@@ -18,3 +18,11 @@
   A waiting worker was told that it had been silent for too long, though its session was an hour, and then that the group was stopped. That was not traced.
 - **CD15.** 30 idempotent librdkafka producers spread about 900 single records a second over a new Kafka topic of 4,096 partitions, for 30 s on three real nodes. There was no election. Another table's writes
   took 20 ms at the median and 157 ms at most, against 11 and 42 ms before, on three shared cores. It was one run, and 0.6.0 was not run beside it.
+
+## Three that a second reader took up
+
+- **DC16, the outage.** Reproduced on six simulated nodes, and listed: a shard with its majority takes a write 5 s into the catalog's outage, and none after 70 s. It is the price of a revocation that holds within a minute.
+- **DC35, the drill.** Not run, and not listed. A named restore at a live founder's address is a restore, and stopping the newer nodes is what the manual promises of one.
+- **JN23.** Not listed. `DebeziumTest` shows that the copy stops aloud. That it is wrong before it stops was not reproduced.
+
+The waiting worker's "silent for too long" is the coordinator's only text for a worker that it no longer has, also after a recovery (`Coordinator.expelled`). That is by reading, and it is not listed.

@@ -15,3 +15,6 @@ A mark at the refusal would not do: under a supervisor the next start would have
 The start with a new certificate ends that one too, if the catalog knew none of the removed node.
 
 **Test.** `SalvageCommandTest.aNodeThatDidNotGetThroughToTheClusterIsNotSaidToHaveNothing`. The tester's script now gets the error.
+
+**Still open.** `ConsentLimitsTest.aSalvageDoesNotCallAFolderEmptyWhoseNodeHasNotRunSinceTheRecovery` shows the node that was never started, by the checks that the command makes, and is expected to fail.
+The form with a full disk also needs a refusal by the cluster. It was not run, and is not listed.

@@ -27,3 +27,7 @@ By reading, one case is left. Two full nodes both lack the burst under which the
 
 **Tests.** `FreeingRoomTest.aSizeLimitTakesJustEnoughOpenFilesFromFullDisks` and `RetentionTest.theSizeLimitTakesOneUnsavedFileAtATime`.
 On real nodes with 12 files of 22 MB, limits of 50, 200 and 255 MB left 2, 8 and 11 files, the most that fit, and a write was saved within 2 s.
+
+**Still open: one cut link.** A second reader cut each of the three links for 30 s, with each node as the first to fill. In 4 of those 9 simulated runs both files were gone once the link had healed, where the limit had room for one.
+Without a cut one stays. The loss is easy to miss during the cut, when some replica still has each file. The cause was not traced further. The README's entry is back, and
+`FreeingRoomTest.alsoIfTwoOfThemCannotHearEachOther` is expected to fail. A run in which nothing was trimmed did not come up.

@@ -30,3 +30,6 @@ On a crowded heap, a follower that is a little behind after an election copies t
 still, being ahead of the clocks, admits no new writer meanwhile. Open windows still take up to 1 MiB for each busy replica, as the manual's sizing says.
 
 **Test.** `ManyWritersTest`, and `LogMemoryTest.theLogThatIsKeptJustInCaseFitsTheHeapToo`.
+
+**Still open.** The manual's promise of 10,000 writers had been cut to "if the heap allows". It is restored, and the cost is a known issue:
+`ManyWritersTest.aWriterIsRememberedThroughFewerThanTenThousandOthers` is expected to fail.

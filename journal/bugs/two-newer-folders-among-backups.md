@@ -18,3 +18,5 @@ Four sound restores stopped no node (1 run each): of a stopped cluster, with a n
 
 **Left.** Beside a snapshot of running nodes there is no cold start, and the folders are [a later backup with one replica behind](../lookalikes.md). `LookalikesTest` shows that, and is expected to fail.
 Nor is it noticed if the newer two record the third as absent, as when it was the first of nodes that were stopped in turn. They then elect without it, as they must if it never starts.
+
+`LookalikesTest.norBesideTheBackupOfANodeThatTheyRecordAsAbsent` shows that, and is expected to fail.

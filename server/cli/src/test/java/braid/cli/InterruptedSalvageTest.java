@@ -172,7 +172,8 @@ class InterruptedSalvageTest {
 
         skip(0, 7, "--resume", begun);
 
-        List<String> ofTheKey = read().stream().filter(each -> each.startsWith("a=")).toList();
+        List<String> ofTheKey =
+                read().stream().filter(each -> each.startsWith("a=")).toList();
         assertThat(ofTheKey).startsWith("a=1", "a=2");
         assertThatThrownBy(() -> assertThat(ofTheKey).endsWith("a=2"))
                 .as("the bug seems to be fixed")

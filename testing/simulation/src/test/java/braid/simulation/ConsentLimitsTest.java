@@ -133,7 +133,8 @@ final class ConsentLimitsTest extends Story {
 
     private static List<String> salvageOf(SimNode node) throws IOException {
         List<String> values = new ArrayList<>();
-        Salvager salvager = (table, position, change) -> values.add(change.value().text());
+        Salvager salvager =
+                (table, position, change) -> values.add(change.value().text());
         node.host.restart();
         salvager.takeAll(new LeftOutFolder(node.host.disk(), shard -> true));
         node.host.kill();

@@ -4,26 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import braid.protocol.AdminProtocol.ShardStatus;
+import braid.access.Security;
 import braid.catalog.Catalog;
-import braid.model.Table;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
-import braid.client.Change;
-import braid.client.Batch;
-import braid.access.Security;
-import braid.client.BraidClient;
 import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.Right;
+import braid.model.Table;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.SecurityProtocol.WhoAmI;
@@ -36,9 +33,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -231,7 +231,8 @@ final class FrontendTokenTest {
     @ExpectedToFail
     void aTokenThatHasRevokedItselfReadsNoLaterChange() {
         world.await(admin.admin().createTable("orders", 1));
-        String secret = world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.ADMIN, "*"))));
+        String secret =
+                world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.ADMIN, "*"))));
         world.runFor(Duration.ofSeconds(1));
         BraidClient leaver = BraidClient.builder()
                 .servers(SimNode.addressOf(1))
@@ -261,14 +262,19 @@ final class FrontendTokenTest {
         for (int node = 3; node < 6; node++) {
             start(node);
         }
-        Table orders = world.await(admin.admin().createTable("orders", 48)).tables().get(0);
+        Table orders =
+                world.await(admin.admin().createTable("orders", 48)).tables().get(0);
         world.runFor(Duration.ofMinutes(2));
         Map<Integer, List<Integer>> replicas = world.await(admin.admin().status()).shards().stream()
                 .collect(Collectors.toMap(ShardStatus::shard, ShardStatus::replicas));
-        List<Integer> dead = replicas.get(Catalog.SHARD).stream().filter(node -> node != 1).limit(2).toList();
+        List<Integer> dead = replicas.get(Catalog.SHARD).stream()
+                .filter(node -> node != 1)
+                .limit(2)
+                .toList();
         String key = IntStream.range(0, 1_000)
                 .mapToObj(i -> "key" + i)
-                .filter(each -> !replicas.get(orders.shardOf(orders.partitionOf(Bytes.utf8(each)))).containsAll(dead))
+                .filter(each -> !replicas.get(orders.shardOf(orders.partitionOf(Bytes.utf8(each))))
+                        .containsAll(dead))
                 .findFirst()
                 .orElseThrow();
         world.await(admin.writer().put("orders", key, "before"));

@@ -1,16 +1,16 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
-import braid.shard.ShardProtocol.ClosePast;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.shard.ShardProtocol.ClosePast;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.time.Instant;
@@ -186,11 +186,12 @@ final class NewGroupsTest extends Story {
     @ExpectedToFail
     void aLostGroupSkipsNothingUnderASlowClockThoughItsFirstJoinFailed() {
         feed = GroupSetbacks.tableIn(cluster, 0);
-        leaderOf(0).setClockOffset(Duration.ofSeconds(-60));
+        leaderOf(0).setClockOffset(Duration.ofMinutes(-1));
         pass(20);
         world.await(client.writer().put("orders", keyIn(1), "by a sound clock"));
         pass(1);
-        GroupOptions options = GroupOptions.of(inLostShard, feed).startingAt(Start.latest()).via(node(0).address());
+        GroupOptions options =
+                GroupOptions.of(inLostShard, feed).startingAt(Start.latest()).via(node(0).address());
         String coordinator = leaderOf(1).name();
         lose(() -> {
             network.intercept((from, to, envelope, wire) -> {

@@ -237,6 +237,17 @@ class UnevenTrimsTest extends Story {
                 .isPositive();
     }
 
+    @ExpectedToFail
+    void aKafkaConsumerOfAFeedWithAStreamForEachShardIsToldWhatTheLimitHasRemoved() {
+        floodOneShard();
+        Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+
+        Offset first = world.await(cluster.operator.call(new FindOffset(byShard.id(), 1, Goal.EARLIEST, 0)));
+
+        assertThat(first.changes()).isPositive();
+        assertThat(first.beginning()).as(ExpectedToFail.SYMPTOM).isZero();
+    }
+
     @Test
     void theRefusalEndsWithTheRetentionThoughTheLimitLeavesNoFileToAge() {
         FindOffset earliest = loseAYoungChangeToTheLimit();
