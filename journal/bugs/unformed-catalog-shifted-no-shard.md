@@ -9,3 +9,5 @@
 **Fix.** It answers `UNAVAILABLE`, and the shard asks again. **Cost:** none.
 
 **Test.** `ReturnAfterRecoveryTest.aCatalogThatWasRecoveredFromBeforeItHadShardsAcceptsTheirRecovery`, seen to fail without the fix.
+
+**Also found by** seed 65002661 at ef106b95, with the same exception in `DateShifter.redate`. With this fix alone on that commit, the seed tells the same story up to the failure, and then passes.
