@@ -38,6 +38,22 @@ final class RecutBatchesTest extends Story {
         assertThat(saved()).isEqualTo("abcdeg");
     }
 
+    /** The batch with "cd" got an error that is retried, and the one behind it a final one. */
+    @ExpectedToFail
+    void norIfItsLastRecordHasFailedBeforeTheOthers() {
+        start(Library.LIBRDKAFKA, false);
+        assertThat(send(0, 0, "abcde")).isEqualTo(NONE);
+        producer.reconnect(1);
+        assertThat(send(1, 0, "b")).isEqualTo(INVALID_PRODUCER_EPOCH);
+        assertThat(send(1, 3, "ef")).isEqualTo(INVALID_PRODUCER_EPOCH);
+
+        assertThat(send(2, 0, "cdg")).isIn(NONE, INVALID_PRODUCER_EPOCH);
+        assertThat(send(3, 0, "h")).isEqualTo(NONE);
+
+        assertThat(saved()).startsWith("abcde").endsWith("h");
+        assertThat(saved().split("")).as(ExpectedToFail.SYMPTOM).doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void recordsThatKeepTheirNumbersInOtherBatchesAreNotSavedAgainAndLaterOnesAre(boolean pinned) {

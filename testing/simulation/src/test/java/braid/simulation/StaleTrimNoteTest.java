@@ -1,12 +1,16 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +60,34 @@ class StaleTrimNoteTest extends Story {
         dropLayoutsAfterAWriteIn(2);
 
         assertThat(readToEnd(reader(1).after(cursor)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
+    void anIdleStreamsCursorOutlivesATrimThatPassesAMove() {
+        trimPastAMove();
+
+        assertThat(readToEnd(reader(1).after(cursor)).failure()).isNull();
+    }
+
+    @ExpectedToFail
+    void alsoIfTheShardsLeaderHasNotHeardOfThatMove() {
+        keepCatalogFrom(List.of(leaderOf(3)));
+        trimPastAMove();
+
+        // The checker would fail a reader of its own. This one stops at its first hand-off.
+        Throwable end = catchThrowable(
+                () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
+        assertThat(end).hasMessageFindingMatch("reached a hand-off|retention has removed its layouts");
+        assertThat(end).as(ExpectedToFail.SYMPTOM).hasMessageContaining("reached a hand-off");
+    }
+
+    private void trimPastAMove() {
+        world.await(move(visitor, 1));
+        long stamp = save(keyOfStream(3)).position().stamp();
+        await(() -> SimCluster.shardOn(leaderOf(3), 3).logs().history().trimmedThrough() >= stamp);
+        network.intercept(null);
+        world.await(move(visitor, 0));
+        dropLayoutsAfterAWriteIn(3);
     }
 
     private void dropLayoutsAfterAWriteIn(int stream) {
