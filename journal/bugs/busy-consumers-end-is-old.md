@@ -25,3 +25,14 @@ Larger clusters were not measured.
 
 **A second wrong step.** Only the first question after a rest made a leader prove that it leads. One of 150 later runs (seed 63) had an old end 0.7 s after a node was cut off, which fits a deposed leader.
 Every question now confirms the leadership with a round of messages. That came after the figures above, and its cost was not measured.
+
+**Two more runs, traced later.** Seeds 64009010 (at 8af5fa94) and 64010788 (at ed032eed) failed with "A false end hid a change", both before that fix (40f924b8). The checker was right:
+
+| Seed | Who answered a question that was not exact | End given | Acknowledged before the fetch |
+| --- | --- | --- | --- |
+| 64009010 | Node 2 for shard 0 in term 7, while node 0 led in term 8 | 347 | The record at 348 |
+| 64010788 | Node 2, cut off, for shard 4 in term 10, after term 11 had begun | 226 | The record at 226 |
+
+Each was replayed on its own commit with only that fix, switched on at the failing fetch so that all before it stayed the same. That fetch then gave no end, and the run passed.
+The fix had come without a scenario. `KafkaWatermarksTest.leaderThatIsDeposedUnawaresGivesNoOldEnd` now gets the end 1 for two records without it. A plain cut did not show that:
+the old leader had stepped down before its successor's write was acknowledged, so the test pauses it.

@@ -2,11 +2,14 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.BraidClient;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.SimHost;
 import braid.topic.TopicProtocol.ReadEnds;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,6 +203,41 @@ final class KafkaWatermarksTest extends Story {
         assertThat(hidden).allMatch(records -> records == 0);
     }
 
+    /** A fetch spans the node's pause, so the consumer has not rested, and the next question commits no entry. */
+    @Test
+    void leaderThatIsDeposedUnawaresGivesNoOldEnd() {
+        begin("");
+        String key = keyOfStream(0);
+        int shard = orders.shardOf(orders.partitionOf(Bytes.utf8(key)));
+        assertThat(leaderOf(shard)).isSameAs(node(0));
+        save(key);
+        while (offsets[0] == 0) {
+            fetch();
+        }
+        assertThat(world.await(send(new long[] {1})).get(0).highWatermark()).isOne();
+
+        maxWaitMillis = 200;
+        var parked = send(new long[] {1});
+        world.runFor(50_000);
+        node(0).host.pause();
+        cutFromPeers(node(0));
+        await(() -> leads(1, shard) || leads(2, shard));
+        SimHost host = cluster.newHost("beyond");
+        var write = BraidClient.builder()
+                .servers(List.of(node(1).address()))
+                .loop(host.loop(), host.network())
+                .build()
+                .writer()
+                .put(orders.name(), key, "value");
+        world.await(write);
+        node(0).host.resume();
+        world.await(parked);
+        assertThat(leads(0, shard)).as("the old leader is unaware").isTrue();
+
+        assertThat(world.await(send(new long[] {1})).get(0).highWatermark()).isIn(-1L, 2L);
+        network.heal();
+    }
+
     /** A shard that lags can still put records before another's acknowledged one. */
     @Test
     void endLiesBeyondEachAcknowledgedRecordThoughItsShardsAreNotInStep() {
@@ -270,6 +308,10 @@ final class KafkaWatermarksTest extends Story {
                     : Math.max(longest, world.nowMicros() - savedAt); // The first fetch opens the partitions.
         }
         return longest;
+    }
+
+    private boolean leads(int node, int shard) {
+        return SimCluster.shardOn(node(node), shard).replica().isLeader();
     }
 
     private void begin(String software) {
