@@ -457,4 +457,5 @@ A model that wrote none of these changes read each from its diff, those of the s
 | A group with its own cursors never stops | Replaced by the fix above. The new words stay, since workers need them, and the needless refusal is listed. |
 | Kafka's consumers are refused after a trim by size | Restored by its fixer, with one exception, which is listed again. |
 | The known issue of a size limit on cut-off full nodes | **Removed too early.** It [still loses files](bugs/size-limit-left-disks-full.md), and is back with a test. |
+| A Kafka group that assigns at `latest` goes on after a restart | The manual now allows an error under a size limit. Those words stay, and the [needless error](bugs/second-worker-from-earliest-was-not-told.md) is listed. |
 | A node that refuses to start "changes nothing" | Cut, and kept in substance. It makes an empty file, and removes an early consent. |

@@ -12,3 +12,5 @@
 
 **Left.** A resumed put saves lines without a key again: `put` matches the table's changes by key. That is a known issue, with no attempt at a fix.
 If a writer is not paused between the tries, against the manual, `save` repeats the lines of the keys that it wrote.
+
+**Still open.** `InterruptedSalvageTest.aResumedSaveRepeatsNoLineOfAKeyThatSuchAWriterHasChanged` shows a key that another writer changes between the tries, and is expected to fail.

@@ -15,3 +15,6 @@
 It now names the consumer's own seek first, and for a listed group the command for one partition. Both were followed with librdkafka on real nodes. `group seek` still makes no group.
 
 **Tests.** `KafkaStartsTest.secondWorkerThatAssignsIsNotStartedBehindRemovedRecords` fails without the fix. `norIsAMemberThatFirstAsksAfterAnotherHasCommitted` is expected to fail. The tester's script and its control both get the error.
+
+**The cost is a known issue.** A tester (t4fix3/02) saw it on real nodes, at each restart of a librdkafka consumer that had missed nothing. 0.6.0 lets it go on.
+`KafkaStartsTest.consumerThatAssignsAtTheLatestRestartsWithoutAnError` is expected to fail. It sends what the fix's own test sends, so both cannot pass unless the coordinator learns more.

@@ -180,6 +180,21 @@ class InterruptedSalvageTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /** So is this. */
+    @Test
+    void aResumedSaveRepeatsNoLineOfAKeyThatSuchAWriterHasChanged() throws IOException {
+        String begun = resumeOf(put(0, 2, "--outdated", "save"));
+        write("b", "newer");
+
+        put(0, 7, "--outdated", "save", "--resume", begun).succeeded();
+
+        List<String> saved = read();
+        assertThat(saved).contains("b=1", "b=2").endsWith("b=3");
+        assertThatThrownBy(() -> assertThat(saved).containsOnlyOnce("b=1"))
+                .as("the bug seems to be fixed")
+                .isInstanceOf(AssertionError.class);
+    }
+
     private Shell.Result skip(int from, int to, String... options) throws IOException {
         return put(
                 from,

@@ -685,6 +685,17 @@ final class KafkaStartsTest extends Story {
         assertThat(starts("pinned").get(1)).as(ExpectedToFail.SYMPTOM).isIn(NO_OFFSET, 0L);
     }
 
+    /** It was first started after the trim. Its commit and its question are those of the two workers above. */
+    @ExpectedToFail
+    void consumerThatAssignsAtTheLatestRestartsWithoutAnError() {
+        commitInOnePartitionAndLoseTheOtherToTheLimit(false);
+
+        List<Long> starts = starts("pinned");
+
+        assertThat(starts.get(0)).isOne();
+        assertThat(starts.get(1)).as(ExpectedToFail.SYMPTOM).isIn(NO_OFFSET, 1L);
+    }
+
     private void commitInOnePartitionAndLoseTheOtherToTheLimit(boolean asAMember) {
         startWithAQuietTableAndASizeLimit();
         world.await(cluster.operator.admin().createTable("pinned", 20, "", 2));
