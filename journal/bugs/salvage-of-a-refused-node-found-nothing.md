@@ -18,3 +18,4 @@ The start with a new certificate ends that one too, if the catalog knew none of 
 
 **Still open.** `ConsentLimitsTest.aSalvageDoesNotCallAFolderEmptyWhoseNodeHasNotRunSinceTheRecovery` shows the node that was never started, by the checks that the command makes, and is expected to fail.
 The form with a full disk also needs a refusal by the cluster. It was not run, and is not listed.
+A refused node that had stopped for an earlier recovery [is not covered either](salvage-trusts-an-old-comparison.md).
