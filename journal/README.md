@@ -128,5 +128,6 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [unnamed-rollbacks](unnamed-rollbacks.md) | Why a Kafka consumer cannot be told of a rollback that nobody names |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |
+| [last-fixes-after-060](last-fixes-after-060.md) | The last session of fixes after 0.6.0, and the checks of the final code |
 | [bugs/](bugs/README.md) | One file for each bug |
 | [runs/](runs) | Reports of runs on many machines |

@@ -1,7 +1,8 @@
 # What became of each known bug of 0.6.0
 
 The ids are those of the lists that the round began with, at ff4a6057. A model took the states from the journal, the fixers' notes, the README and the code, and ran nothing.
-So "fixed" is the fixer's record, and no rerun on the final code. See also [the passes](fixes-after-060.md) and [the changed tests](changed-tests.md).
+So "fixed" is the fixer's record. [The last session](last-fixes-after-060.md) has the reruns on the final code, what the fixes cost Tidewell, and what was not tested.
+[The changed tests](changed-tests.md) are recorded apart, and the bugs that testers found during the round are in [the index](bugs/README.md).
 
 | Word | Meaning |
 | --- | --- |
@@ -14,10 +15,10 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | --- | --- | --- | --- | --- | --- | --- |
 | Scripts | 100 | 5 | 5 | 0 | 1 | 0 |
 | Seeds of 0.6.0 | 11 | 0 | 0 | 0 | 0 | 0 |
-| What the journal admitted | 13 | 7 | 16 | 0 | 5 | 34 |
-| What the manual admitted | 8 | 13 | 8 | 0 | 4 | 12 |
+| What the journal admitted | 13 | 10 | 25 | 0 | 5 | 22 |
+| What the manual admitted | 8 | 15 | 15 | 0 | 4 | 3 |
 | Checks that were eased | 8 | 6 | 4 | 3 | 0 | 0 |
-| Leads from the code | 17 | 6 | 0 | 3 | 0 | 2 |
+| Leads from the code | 19 | 6 | 0 | 3 | 0 | 0 |
 | The work that CI refused | 4 | 2 | 0 | 1 | 0 | 0 |
 
 ## Scripts
@@ -91,7 +92,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | suspects/05 | fixed | [one-name-for-two-restores](bugs/one-name-for-two-restores.md) |
 | suspects/06 | fixed | [neighbour-replaced-a-refusal](bugs/neighbour-replaced-a-refusal.md) |
 | suspects/07 | fixed | [recovery-deleted-the-last-sound-files](bugs/recovery-deleted-the-last-sound-files.md) |
-| suspects/10 | open | [unnamed-rollbacks](unnamed-rollbacks.md): unfixable for a bare offset. For members one attempt failed, and leader epochs are untried. Listed. |
+| suspects/10 | open | [unnamed-rollbacks](unnamed-rollbacks.md): unfixable for a bare offset. For members two attempts failed. The second, with leader epochs, could be finished into a partial fix. Listed. |
 | suspects/11 | fixed | [registers-shared-one-room](bugs/registers-shared-one-room.md) |
 | suspects/12 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
 | suspects/13 | open | [trimmed-by-stale-settings](bugs/trimmed-by-stale-settings.md) has a design that is not built. Listed. |
@@ -106,8 +107,8 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | upgrade/04 | fixed | [empty-node-never-joined](bugs/empty-node-never-joined.md) |
 | upgrade/05 | fixed | [refusal-passed-for-silence](bugs/refusal-passed-for-silence.md) |
 | upgrade/07 | fixed | [offsets-again-after-going-back](bugs/offsets-again-after-going-back.md) |
-| upgrade/09 | fixed | [salvage-replaced-newer-values](bugs/salvage-replaced-newer-values.md). `put` leaves the repeats out. The script counts printed lines, and so still fails. |
-| 050/clients/06, 050/clients/07 | in part | `StreamsTest`; [earliest-was-silent-about-size](bugs/earliest-was-silent-about-size.md). Kafka consumers are not told, which is listed. |
+| upgrade/09 | fixed | [salvage-replaced-newer-values](bugs/salvage-replaced-newer-values.md). `put` leaves the repeats out. The script was rewritten to check the table, not the printed lines. |
+| 050/clients/06, 050/clients/07 | in part | `StreamsTest`; [earliest-was-silent-about-size](bugs/earliest-was-silent-about-size.md). A Kafka member that first asks after another has committed is not told, which is listed. |
 
 ## Seeds of 0.6.0
 
@@ -144,12 +145,12 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | JN33 | shown to be unfixable | [lookalikes](lookalikes.md) |
 | JN34 | fixed | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) |
 | JN35 | open | As suspects/13 |
-| JN37 | in part | [hung-history-files](bugs/hung-history-files.md), [floods-at-once-ended-a-node](bugs/floods-at-once-ended-a-node.md). Small receipts squeeze the shares, and are never refused. |
+| JN37 | in part | [hung-history-files](bugs/hung-history-files.md), [floods-at-once-ended-a-node](bugs/floods-at-once-ended-a-node.md). Also [small-writers-filled-the-heap](bugs/small-writers-filled-the-heap.md) and [kafka-producers-filled-the-heap](bugs/kafka-producers-filled-the-heap.md). Their costs are listed. |
 | JN38 | fixed | [burst-of-groups-passed-the-room](bugs/burst-of-groups-passed-the-room.md) |
 | JN43 | in part | [recut-batches](bugs/recut-batches.md). kafkajs still fails after 256 reused batches. |
 | JN44 | fixed | [given-start-lost-in-a-failover](bugs/given-start-lost-in-a-failover.md) |
 | JN54 | fixed | [lag-behind-many-moves](bugs/lag-behind-many-moves.md), [readers-kept-their-own-layouts](bugs/readers-kept-their-own-layouts.md) |
-| JN57 | open | [The third session](third-fixes-after-060.md#the-audit) |
+| JN57 | open | [The last session](last-fixes-after-060.md#the-audit). The miss of `slow` is traced and fixed in part. |
 | JN58 | not reached | Read only. Its symptom is listed. |
 | JN18 | fixed | [lost-cursor-resumed-after-many-terms](bugs/lost-cursor-resumed-after-many-terms.md) |
 | JN22 | fixed | [busy-consumers-end-is-old](bugs/busy-consumers-end-is-old.md) |
@@ -185,7 +186,7 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC10 | fixed | The sentence was stale, and is gone: `StoppedGroupsTest.aReaderThatIsNoWorkerCrashedBeforeItsCommit`. |
 | DC11 | in part | [failed-kafka-write-landed-late](bugs/failed-kafka-write-landed-late.md). The bounds for a dead writer are as they were. |
 | DC12 | in part | As JN4 |
-| DC13 | open | [two-partitioners-split-a-key](bugs/two-partitioners-split-a-key.md): the doctor names more such topics, and their keys lie as before. |
+| DC13 | open | [two-partitioners-split-a-key](bugs/two-partitioners-split-a-key.md): the doctor names more such topics, and their keys lie as before. Listed. |
 | DC15 | fixed | [refusal-without-acks-took-later-writes](bugs/refusal-without-acks-took-later-writes.md) |
 | DC17 | in part | [removed-host-kept-its-power](bugs/removed-host-kept-its-power.md). A shared certificate never ends. |
 | DC18 | fixed | [kafka-group-open-to-its-owners-tokens](bugs/kafka-group-open-to-its-owners-tokens.md) |
@@ -201,12 +202,12 @@ So "fixed" is the fixer's record, and no rerun on the final code. See also [the 
 | DC36 | in part | [resize-blocked-a-full-group](bugs/resize-blocked-a-full-group.md). The limits of a shard and of the heap still end workers. |
 | DC42 | in part | [page-hid-a-streams-error](bugs/page-hid-a-streams-error.md). Shards slower than 130 ms are listed. |
 | DC34 | open | As JN45. It has grown: [agreeing-survivors-told-nobody](bugs/agreeing-survivors-told-nobody.md). |
-| DC3 | open | No bounded guard is exact. One in the shards is not built. Listed. |
+| DC3 | in part | [spread-key-unnoticed](bugs/spread-key-unnoticed.md). No bounded guard is exact. One in the shards is not built. Listed. |
 | DC4 | open | As JN8 |
 | DC31 | open | As JN36 |
 | DC45 | open | As JN32 |
 | DC14 | in part | [kept-record-changed-its-offset](bugs/kept-record-changed-its-offset.md). A restarted survivor is listed. |
-| DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). Nodes that cannot hear each other are listed. |
+| DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). One case with a cut link is left by reading, and was not reproduced. |
 | DC32, DC37 | open | Reproduced and listed, with no attempt |
 | DC41 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
 | DC19, DC20, DC38, DC40 | open | [rows-read-last](bugs/rows-read-last.md). Reproduced and listed, with no attempt. Of DC19 only the times that stand still were tried. |

@@ -54,7 +54,7 @@ The pace of history was not the limit: its rate was mostly at least twice what w
 - The first CI failed three tests that fixes had outdated. [A second reader](changed-tests.md) found five tests or fault models eased, and repaired them. Nobody reviewed those repairs.
 - The mirror's failure of the second session has [a likely cause](bugs/mirrors-source-lost-its-first-batch.md) in its Apache Kafka source.
 - Fuzz seed 943823362 failed, since damage turned a `GetSummary` into an admin's announcement of a restore, which rightly suspended the token. The secured test already left that request out, and now also such a frame. No second reader saw that change or the mirror's.
-- 20,000 fresh seeds from 64000000 passed, each thousand on the newest code of its moment, and the last on c6915102.
+- 20,000 fresh seeds ran from 64000000, each thousand on the newest code of its moment. **Five failed, though this entry first said that all had passed:** see [the last session](last-fixes-after-060.md#seeds).
 
 ## Fixes that are left to try
 

@@ -8,6 +8,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [accept-loss-gave-up-everything](accept-loss-gave-up-everything.md) | `accept-loss` promised to give up what follows the damage, and gave up everything |
+| [accept-loss-made-before-the-refusal](accept-loss-made-before-the-refusal.md) | An `accept-loss` from before the damage gave up acknowledged writes |
 | [accept-tokens-file-misread](accept-tokens-file-misread.md) | A comment in the file of accepted tokens revived a revoked one |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [added-node-returns-with-lost-replicas](added-node-returns-with-lost-replicas.md) | A node added after the backup returned with its lost replicas |
@@ -53,6 +54,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [complete-through-named-an-open-millisecond](complete-through-named-an-open-millisecond.md) | Changes came at a time that `complete_through` had covered |
 | [connect-lost-its-position-in-a-test](connect-lost-its-position-in-a-test.md) | A test of Debezium failed now and then |
 | [connections-took-all-files](connections-took-all-files.md) | Idle connections used up the open files |
+| [consent-covered-a-second-recovery](consent-covered-a-second-recovery.md) | One consent covered a second recovery |
+| [consent-file-of-another-user](consent-file-of-another-user.md) | A consent file that root had made kept its node from starting |
+| [consent-idle-on-a-full-disk](consent-idle-on-a-full-disk.md) | A consent does nothing on a wholly full disk (open) |
+| [consent-made-before-the-stop](consent-made-before-the-stop.md) | A consent file that was made on a running node gave up later writes |
+| [cooperative-restart-orphaned-a-partition](cooperative-restart-orphaned-a-partition.md) | A static member that restarted within a cooperative rebalance left a partition unread |
 | [coordinator-for-a-suspended-token](coordinator-for-a-suspended-token.md) | A librdkafka group that started while tokens were suspended stood still afterwards |
 | [coordinator-missed-a-write](coordinator-missed-a-write.md) | After a handover was called off, a group's commit could be undone |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
@@ -97,6 +103,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
+| [earliest-was-refused-long-after-retention](earliest-was-refused-long-after-retention.md) | Kafka's earliest was refused long after the removed changes' retention |
 | [earliest-was-silent-about-size](earliest-was-silent-about-size.md) | A read from earliest did not say that a flood had removed its changes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
@@ -196,6 +203,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [kafka-group-stands-still-after-suspension](kafka-group-stands-still-after-suspension.md) | A librdkafka group that subscribed during an outage stands still afterwards |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafka-groups-notice-was-used-up](kafka-groups-notice-was-used-up.md) | A Kafka group's notice of a loss was used up, or never given |
+| [kafka-producers-filled-the-heap](kafka-producers-filled-the-heap.md) | Short-lived idempotent Kafka producers ended a small node |
+| [kafka-reply-too-long-to-encode](kafka-reply-too-long-to-encode.md) | A Kafka reply that repeated a long text could not be encoded |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
@@ -206,11 +215,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lag-behind-many-moves](lag-behind-many-moves.md) | Counting an old group's lag exhausted the heap |
 | [lag-of-a-prefix-feed-caused-elections](lag-of-a-prefix-feed-caused-elections.md) | `group show` on a feed of many prefixes and streams caused elections |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
+| [lagging-leader-trimmed-without-a-note](lagging-leader-trimmed-without-a-note.md) | A leader that had not heard of a move trimmed without a note |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
 | [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
 | [large-produce-request-was-hung-up-on](large-produce-request-was-hung-up-on.md) | A default sarama producer failed a third of a flood |
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
 | [large-write-starved](large-write-starved.md) | Over a slow uplink the library sent a large write again and again |
+| [largest-write-was-closed-as-stalled](largest-write-was-closed-as-stalled.md) | A large HTTP write was hung up on as stalled |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |
 | [last-seeds](last-seeds.md) | Three seeds of the last campaign |
 | [late-copy-lacked-rows](late-copy-lacked-rows.md) | A Debezium copy that began after the retention lacked most rows |
@@ -233,6 +244,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lossy-node-called-only-down](lossy-node-called-only-down.md) | The doctor called a lossy node down, and not slow |
 | [lost-arrival-released-a-hand-off](lost-arrival-released-a-hand-off.md) | A giver's arrival in a lost history released a hand-off |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
+| [lost-drop-changed-a-start](lost-drop-changed-a-start.md) | A lost drop made a group with its own cursors repeat or skip changes |
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
 | [lost-group-was-called-new](lost-group-was-called-new.md) | The workers of a group that a restore had lost were told that it "is new" |
 | [lost-mark-hid-a-lost-end](lost-mark-hid-a-lost-end.md) | On an only copy, losing the mark hid the loss of the journal's end |
@@ -263,7 +275,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
 | [moved-to-a-node-awaiting-consent](moved-to-a-node-awaiting-consent.md) | Shards were moved to a node that had stopped for consent |
 | [moves-were-not-watched](moves-were-not-watched.md) | A drain or a rebuild waited for ever for one bad link or one hung disk |
-| [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | A writer waited 5 s when a leader's link was narrowed |
+| [narrow-link-held-a-writer](narrow-link-held-a-writer.md) | Writers and readers waited 5 s when a leader's link was narrowed |
 | [needless-conflict-after-second-recovery](needless-conflict-after-second-recovery.md) | After a second recovery of the catalog in a day, a returning node stops needlessly |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [needless-outages-left](needless-outages-left.md) | Six small bugs that were reproduced and listed (open) |
@@ -272,6 +284,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [new-copy-kept-a-dropped-tables-rows](new-copy-kept-a-dropped-tables-rows.md) | A new Debezium copy kept the rows of a dropped table |
 | [new-copy-of-a-renamed-table-lacked-rows](new-copy-of-a-renamed-table-lacked-rows.md) | A new Debezium copy of a quiet, renamed table lacked its rows |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
+| [new-group-waited-for-a-strange-shard](new-group-waited-for-a-strange-shard.md) | A new group that starts after a stamp needed every shard of its feed |
 | [new-member-skipped-a-new-topic](new-member-skipped-a-new-topic.md) | A Kafka group skipped a new topic's first records, if a new member was given it first |
 | [new-process-was-forgotten](new-process-was-forgotten.md) | A node's new process counted before any peer had saved that it replaces the old one |
 | [new-replica-replayed-expired-values](new-replica-replayed-expired-values.md) | A new replica of a quiet shard got erased values back, and began their retention anew |
@@ -283,10 +296,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [newer-folder-kept-a-lost-catalog](newer-folder-kept-a-lost-catalog.md) | A node that missed a restore kept facts of the lost catalog |
 | [newer-folder-spliced-its-log](newer-folder-spliced-its-log.md) | A newer folder under a restore's name spliced its log into the present one |
 | [newer-kafka-records-before-the-error](newer-kafka-records-before-the-error.md) | After a loss, a Kafka consumer got newer records before its error |
+| [number-check-outlasted-its-request](number-check-outlasted-its-request.md) | The check of a writer's number outlasted its request |
 | [odd-checkpoint-stopped-nodes](odd-checkpoint-stopped-nodes.md) | One odd checkpoint ended or hung each node that read it |
 | [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
 | [offsets-again-after-going-back](offsets-again-after-going-back.md) | Kafka offsets named new records after going back a release |
 | [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
+| [old-folder-ignored-its-callers](old-folder-ignored-its-callers.md) | A node on an old folder ignored the only nodes that could tell it the news |
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
 | [old-offsets-filled-a-group](old-offsets-filled-a-group.md) | The offsets of dropped feeds filled a Kafka group |
@@ -348,6 +363,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [recovery-deleted-the-last-sound-files](recovery-deleted-the-last-sound-files.md) | After a forced recovery, returning nodes deleted the last sound copies of a file |
 | [recovery-heard-of-while-stopping](recovery-heard-of-while-stopping.md) | A node stopped before it had compared all its shards |
+| [recovery-hid-an-expiry](recovery-hid-an-expiry.md) | A recovery made a coordinator forget an expiry (CD19) |
+| [recut-batch-with-a-hole](recut-batch-with-a-hole.md) | A record was saved twice after the end of its batch had failed first |
 | [recut-batches](recut-batches.md) | Idempotent producers' records were saved twice, called saved, or refused for ever |
 | [refusal-lost-before-a-new-epoch](refusal-lost-before-a-new-epoch.md) | A librdkafka producer was told of a restore in only some of the partitions that had lost its records |
 | [refusal-passed-for-silence](refusal-passed-for-silence.md) | A forced recovery overruled nodes that refused the operator |
@@ -360,10 +377,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [rehearsal-wrote-to-the-live-cluster](rehearsal-wrote-to-the-live-cluster.md) | Writes to a rehearsed restore were saved in the live cluster |
 | [rejoined-group-read-on-before-its-error](rejoined-group-read-on-before-its-error.md) | A Kafka consumer that restarted in an outage got newer records before its error |
 | [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
+| [removal-kept-quiet-about-its-effects](removal-kept-quiet-about-its-effects.md) | `node remove` did not say all that it had done |
 | [removal-of-an-unsalvaged-node](removal-of-an-unsalvaged-node.md) | `node remove` said to delete the only copy of acknowledged writes |
 | [removed-host-kept-its-power](removed-host-kept-its-power.md) | A removed node's certificate kept a node's powers |
 | [repeat-stopped-a-node](repeat-stopped-a-node.md) | A given-up node stopped with nothing to salvage |
+| [repeated-keys-stalled-the-kafka-port](repeated-keys-stalled-the-kafka-port.md) | One request with a repeated name held up all Kafka clients of a node for minutes |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
+| [repeated-put-skipped-salvaged-changes](repeated-put-skipped-salvaged-changes.md) | A repeated `put --outdated skip` dropped salvaged changes |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
 | [reset-to-latest-skipped](reset-to-latest-skipped.md) | A Kafka group that kafkajs had reset to the latest skipped later records |
 | [resize-blocked-a-full-group](resize-blocked-a-full-group.md) | A resize took a group beyond its size, and blocked it |
@@ -382,6 +402,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [restore-of-some-shards-passed-a-stream](restore-of-some-shards-passed-a-stream.md) | A restore of some shards did not stop a stream that had given them away |
 | [restore-revived-an-ended-certificate](restore-revived-an-ended-certificate.md) | A restore revived a removed host's certificate (partly open) |
 | [resumed-group-skipped-its-added-topic](resumed-group-skipped-its-added-topic.md) | A resumed Kafka group skipped in a topic that it had added after the backup |
+| [resumed-save-repeated-changes](resumed-save-repeated-changes.md) | `put --outdated save --resume` saved changes twice |
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
 | [retrying-http-writer-starves](retrying-http-writer-starves.md) | An HTTP writer that retried could be refused again and again |
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
@@ -392,12 +413,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
+| [revoking-the-token-in-use-failed](revoking-the-token-in-use-failed.md) | Revoking the token in use worked, but failed |
+| [rows-read-last](rows-read-last.md) | Admitted limits that were tried in the last session (open) |
 | [safe-to-stop-beside-a-lagging-copy](safe-to-stop-beside-a-lagging-copy.md) | A node was called safe to stop while another was gigabytes behind |
 | [safe-to-stop-from-an-old-catalog](safe-to-stop-from-an-old-catalog.md) | A cut-off node called a needed node safe to stop |
 | [safe-to-stop-with-followers-cut-apart](safe-to-stop-with-followers-cut-apart.md) | A leader was called safe to stop while its followers could not reach each other |
+| [salvage-from-before-a-recovery](salvage-from-before-a-recovery.md) | A salvage from before a second recovery lost its newer value |
+| [salvage-of-a-refused-node-found-nothing](salvage-of-a-refused-node-found-nothing.md) | The salvage of a refused node found nothing, and succeeded |
 | [salvage-printed-too-little](salvage-printed-too-little.md) | `node salvage` printed too little, and succeeded |
 | [salvage-replaced-newer-values](salvage-replaced-newer-values.md) | A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes |
 | [salvage-rule-lost-an-earlier-recovery](salvage-rule-lost-an-earlier-recovery.md) | The rule for a salvage lost the writes of an earlier recovery |
+| [salvage-took-older-changes-for-newer](salvage-took-older-changes-for-newer.md) | A salvage took older changes for newer ones |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [scrub-fell-behind](scrub-fell-behind.md) | On a busy disk the scrub fell behind |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
@@ -407,6 +433,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
 | [second-saving-taken-for-the-first](second-saving-taken-for-the-first.md) | "A change has two times" was a fault of the checker |
 | [second-snapshot-missed-a-slow-commit](second-snapshot-missed-a-slow-commit.md) | A second snapshot missed a commit that waited for its standby |
+| [second-worker-from-earliest-was-not-told](second-worker-from-earliest-was-not-told.md) | A group's second worker passed over what size had removed |
 | [seek-hid-a-dropped-table](seek-hid-a-dropped-table.md) | After a new snapshot, a Debezium copy kept the rows of a dropped table |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
@@ -426,6 +453,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-readers-held-back-a-live-one](slow-readers-held-back-a-live-one.md) | Slow readers held back a live reader of large values |
 | [slow-readers-of-many-feeds](slow-readers-of-many-feeds.md) | Slow readers of many feeds ended a node |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
+| [small-writers-filled-the-heap](small-writers-filled-the-heap.md) | Short-lived writers ended a small node with many shards |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [spare-worker-knew-one-node](spare-worker-knew-one-node.md) | A spare worker dropped out of its group with the only node that it named |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
@@ -438,6 +466,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [starved-node-opens-readers-slowly](starved-node-opens-readers-slowly.md) | A reader of many quiet streams took 6 s to start behind another |
 | [static-member-fenced-by-a-late-join](static-member-fenced-by-a-late-join.md) | A static Kafka member was fenced by its dead process's late join |
 | [static-member-fenced-by-its-old-self](static-member-fenced-by-its-old-self.md) | A static Kafka member was fenced by its own dead process |
+| [static-member-fenced-without-an-id](static-member-fenced-without-an-id.md) | A static librdkafka member was fenced after an outage, with no rival |
 | [static-restart-skipped](static-restart-skipped.md) | A static Kafka member that restarted skipped what had come to a topic without commits |
 | [stored-fields-under-an-old-version](stored-fields-under-an-old-version.md) | 0.5.0 ran on the folders of 0.6.0 |
 | [stored-start-counted-as-progress](stored-start-counted-as-progress.md) | A new Kafka group at `latest` got old records |
@@ -465,10 +494,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [trims-stayed-a-round-behind](trims-stayed-a-round-behind.md) | Trims could stay a second behind for good |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [two-newer-folders-among-backups](two-newer-folders-among-backups.md) | Two newer folders that were named beside one backup brought back what it gave up (partly open) |
 | [two-partitioners-split-a-key](two-partitioners-split-a-key.md) | Two clients' default partitioners put a key of a pinned table in two streams |
 | [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
 | [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
 | [unformed-catalog-asked-no-shard](unformed-catalog-asked-no-shard.md) | After two rival recoveries, every replica of a shard was set aside |
+| [unformed-catalog-shifted-no-shard](unformed-catalog-shifted-no-shard.md) | A catalog without shards met a bug when the clocks went back |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unnamed-rollback-skips-kafka-records](unnamed-rollback-skips-kafka-records.md) | After an unnamed rollback a Kafka consumer skips (open) |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
@@ -491,6 +522,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [wide-group-timed-out-beside-stalled-shards](wide-group-timed-out-beside-stalled-shards.md) | A wide group could not be shown while other shards had no majority |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [worker-expired-while-it-was-checked](worker-expired-while-it-was-checked.md) | A worker lost its streams while its cursors were checked for a loss |
+| [worker-that-stops-polling](worker-that-stops-polling.md) | A worker that lives but stops polling keeps its streams (open) |
 | [worker-with-room-starved-streams](worker-with-room-starved-streams.md) | An HTTP worker with time to spare never got some streams, or stalled after a move |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [workers-waited-after-a-resize](workers-waited-after-a-resize.md) | After a resize without room, workers waited with no error |
