@@ -164,7 +164,7 @@ So "fixed" is the fixer's record. [The last session](last-fixes-after-060.md) ha
 | JN69 | fixed | `FloodsTest`, `WideGroupsStartTest` |
 | JN24, JN25, JN29, JN49, JN50 | open | [rows-read-last](bugs/rows-read-last.md). Reproduced and listed, with no attempt. Of JN24 only the cursor was tried. |
 | JN45, JN47 | open | `ToldWritersTest.aRecoveryThatLosesNothingFailsNoWriter`, and [rows-read-last](bugs/rows-read-last.md): JN47's group is stopped anyway. Listed. |
-| JN23 | open | `DebeziumTest.copyStopsAtABlockingSnapshotThatLooksLikeAWholeOne` brings it about, and the copy stops aloud. Not listed. |
+| JN23 | open | `DebeziumTest.copyStopsAtABlockingSnapshotThatLooksLikeAWholeOne` brings it about, and the copy stops aloud. A wrong copy was not reproduced. |
 | JN48 | open | `UnevenTrimsTest.aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept` is expected to fail. Listed. |
 | JN53 | in part | As DC26 |
 | JN67 | in part | [The audit](third-fixes-after-060.md#the-audit) ran on cores of its own, but not on separate machines. |
@@ -207,12 +207,12 @@ So "fixed" is the fixer's record. [The last session](last-fixes-after-060.md) ha
 | DC31 | open | As JN36 |
 | DC45 | open | As JN32 |
 | DC14 | in part | [kept-record-changed-its-offset](bugs/kept-record-changed-its-offset.md). A restarted survivor is listed. |
-| DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). One case with a cut link is left by reading, and was not reproduced. |
+| DC26 | in part | [size-limit-left-disks-full](bugs/size-limit-left-disks-full.md). A case with a cut link is listed. |
 | DC32, DC37 | open | Reproduced and listed, with no attempt |
 | DC41 | shown to be unfixable | [lookalikes](lookalikes.md). Listed. |
 | DC19, DC20, DC38, DC40 | open | [rows-read-last](bugs/rows-read-last.md). Reproduced and listed, with no attempt. Of DC19 only the times that stand still were tried. |
 | DC7 | open | `KafkaLimitsTest.aRetryThatComesWithTheNextNumberIsSavedOnce` is expected to fail. Listed. |
-| DC16 | open | `FrontendTokenTest.aRevokedTokenIsRefusedAtOnceByANodeThatIsCutOff` is expected to fail. Listed. The outage is only in the manual. |
+| DC16 | open | `FrontendTokenTest.aRevokedTokenIsRefusedAtOnceByANodeThatIsCutOff` is expected to fail. Listed, as is its outage. |
 | DC29 | open | Two expected failures in `TwoFailuresTest`. Listed. |
 | DC35 | in part | [write-before-the-restore-was-saved](bugs/write-before-the-restore-was-saved.md) fixed the kill. The manual still forbids a drill at a live founder's address. |
 | DC39, DC43, DC44 | not reached | Only their accounts were read. |
