@@ -59,6 +59,7 @@ final class Founders {
     private final Map<Integer, Hello> parted = new HashMap<>();
 
     private boolean listened;
+    private boolean startedWithCopy;
     private boolean folderInDoubt;
     private long outvotedUntil = Long.MIN_VALUE;
     private boolean askingAgain;
@@ -75,6 +76,7 @@ final class Founders {
 
     void start() {
         cluster = catalog.cluster();
+        startedWithCopy = cluster != 0;
         // Such a cluster is its own majority, so nothing else would keep it from serving.
         folderInDoubt = catalog.charter().formed()
                 && !isMost(catalog.nodes() + catalog.retired().size());
@@ -183,12 +185,18 @@ final class Founders {
                 // The founders have the first word, but they may all be gone.
                 context.loop().schedule(LISTENING_MICROS, () -> askForCopy(link));
             }
-        } else if (fromACluster && !listened && catalog.charter().formed() && catalog.member(other.node()) == null) {
+        } else if (fromACluster && mayBeOutdated() && catalog.member(other.node()) == null) {
             // This folder may be from before that node joined.
             context.loop()
                     .execute(() ->
                             Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> {}));
         }
+    }
+
+    /** Every node that a saved copy names may be gone, and then only a caller has the news. */
+    private boolean mayBeOutdated() {
+        return (startedWithCopy && !catalog.hasBeenCurrent())
+                || (!listened && catalog.charter().formed());
     }
 
     /** A caller may have lost its own copy. If it does not answer, the link closes, and it calls again. */

@@ -37,13 +37,13 @@ final class OldFolderTest extends Story {
         awaitHealth();
     }
 
-    @ExpectedToFail
+    @Test
     void aFolderFromBeforeTheClusterFormedRejoinsWithoutTheOtherFounders() {
         rollBackAfterTheOtherFoundersDie(copyBeforeTheClusterForms());
         node(2).restart();
         pass(60);
 
-        assertThat(cluster.isHealthy()).as(ExpectedToFail.SYMPTOM).isTrue();
+        assertThat(cluster.isHealthy()).isTrue();
     }
 
     @Test
@@ -54,7 +54,7 @@ final class OldFolderTest extends Story {
         awaitHealth();
     }
 
-    @ExpectedToFail
+    @Test
     void alsoIfItIsCutOffAsItStarts() {
         rollBackAfterTheOtherFoundersDie(copyBeforeTheClusterGrows());
         cutFromPeers(node(2));
@@ -63,7 +63,7 @@ final class OldFolderTest extends Story {
         network.heal();
         pass(60);
 
-        assertThat(cluster.isHealthy()).as(ExpectedToFail.SYMPTOM).isTrue();
+        assertThat(cluster.isHealthy()).isTrue();
     }
 
     private SimDisk.Image copyBeforeTheClusterGrows() {
