@@ -418,7 +418,9 @@ final class ProducerSequences {
     }
 
     private BraidException fence(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
-        return fence(key, batch, tracesOf(key), Math.max(fences, 1), doubt, now);
+        RecordFingerprints traces =
+                batch.sequence() == 0 ? tracesOf(key) : tracesOf(key).afterRefusingBehindOthers(batch);
+        return fence(key, batch, traces, Math.max(fences, 1), doubt, now);
     }
 
     /** A producer may have had five batches under way at each node. So many are refused whatever any clock says, or five if it is known not to. */

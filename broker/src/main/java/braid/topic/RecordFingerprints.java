@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What recognises a producer's saved records when they come again with new numbers. Only batches whose answer it has not
  * had can: the last five of each connection. It keeps its records in order, but may cut them into other batches. One that
- * begins in a saved batch then either has that batch's last record, or lies wholly within it. So a batch's <em>trace</em>
- * is a checksum of its last record, timestamp included, and its {@link Span}.
+ * begins in a saved batch then has that batch's last record, lies wholly within it, or leaves it where a later batch has
+ * failed first. So a batch's <em>trace</em> is a checksum of its last record, timestamp included, and its {@link Span}.
  *
  * <p>A trace ends once the producer is known to have a final answer for its records. If they come after that, its program
  * has sent them again.
@@ -52,10 +52,14 @@ record RecordFingerprints(
 
     static final RecordFingerprints NONE = ofWholeBatches(new long[0]);
 
-    /** How many records a batch has, and the range of their timestamps. That is empty if its client never cuts a batch. */
-    record Span(int records, long earliest, long millis) {
+    /**
+     * How many records a batch has, and the range of their timestamps. That is empty if its client never cuts a batch.
+     *
+     * @param lostItsEnd whether its last record has been refused for good behind others, which may yet come again
+     */
+    record Span(int records, long earliest, long millis, boolean lostItsEnd) {
         static Span whole(int records) {
-            return new Span(records, 0, -1);
+            return new Span(records, 0, -1, false);
         }
 
         static Span of(ProducerBatch batch) {
@@ -67,7 +71,7 @@ record RecordFingerprints(
                 earliest = Math.min(earliest, timestampOf(record));
                 latest = Math.max(latest, timestampOf(record));
             }
-            return new Span(batch.count(), earliest, latest - earliest);
+            return new Span(batch.count(), earliest, latest - earliest, false);
         }
 
         long latest() {
@@ -76,6 +80,10 @@ record RecordFingerprints(
 
         boolean mayEnclose(Span piece) {
             return piece.records < records && piece.earliest >= earliest && piece.latest() <= latest();
+        }
+
+        boolean mayHaveBeforeItsLast(long timestamp) {
+            return lostItsEnd && records > 1 && timestamp >= earliest && timestamp <= latest();
         }
     }
 
@@ -167,7 +175,7 @@ record RecordFingerprints(
         }
         List<Span> all = allSpans();
         Span cut = all.get(told.trace);
-        all.set(told.trace, new Span(cut.records - told.piece, cut.earliest, cut.millis));
+        all.set(told.trace, new Span(cut.records - told.piece, cut.earliest, cut.millis, cut.lostItsEnd));
         if (firstOf(batch).encoded().checksum() == told.first) {
             // What a program sends again queues behind all that its client has yet to retry.
             all.replaceAll(span -> Span.whole(span.records));
@@ -178,13 +186,7 @@ record RecordFingerprints(
     /** Returns what is to be kept after refusing a batch that may have traced records, or null if it has none. */
     @Nullable
     RecordFingerprints afterRecognising(ProducerBatch batch) {
-        IntHashSet checksums = new IntHashSet();
-        checksums.add(batch.changes().checksum());
-        ChangeFormat record = new ChangeFormat();
-        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
-            record.read(in);
-            checksums.add(record.encoded().checksum());
-        }
+        IntHashSet checksums = checksumsOf(batch);
         Span span = Span.of(batch);
         List<Span> all = allSpans();
         int[] ends = lastOf(earlier, own, all.size());
@@ -194,7 +196,29 @@ record RecordFingerprints(
                 return after(new Refusal(batch, trace, hasEnd ? 0 : batch.count()), dropped, refused);
             }
         }
+        long first = firstTimestampOf(batch);
+        for (int trace = 0; trace < ends.length; trace++) {
+            if (all.get(trace).mayHaveBeforeItsLast(first)) {
+                int piece = Math.min(batch.count(), all.get(trace).records - 1);
+                return after(new Refusal(batch, trace, piece), dropped, refused);
+            }
+        }
         return checksums.contains(refused) ? after(new Refusal(batch, NO_TRACE, 0), dropped, refused) : null;
+    }
+
+    /** Notes the traces whose last record is in a batch that is refused for good, though earlier batches may be retried. */
+    RecordFingerprints afterRefusingBehindOthers(ProducerBatch batch) {
+        IntHashSet checksums = checksumsOf(batch);
+        List<Span> all = allSpans();
+        int[] ends = lastOf(earlier, own, all.size());
+        for (int trace = 0; trace < ends.length; trace++) {
+            if (checksums.contains(ends[trace])) {
+                Span span = all.get(trace);
+                all.set(trace, new Span(span.records, span.earliest, span.millis, true));
+            }
+        }
+        return new RecordFingerprints(
+                connection, own, earlier, movedAt, latest, untraced, dropped, refused, all, lastRefusal);
     }
 
     /** Returns whether a batch may be one whose trace was dropped. */
@@ -246,6 +270,17 @@ record RecordFingerprints(
 
     private boolean isRecent(long now) {
         return now - movedAt < RETRY_MICROS;
+    }
+
+    private static IntHashSet checksumsOf(ProducerBatch batch) {
+        IntHashSet checksums = new IntHashSet();
+        checksums.add(batch.changes().checksum());
+        ChangeFormat record = new ChangeFormat();
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            record.read(in);
+            checksums.add(record.encoded().checksum());
+        }
+        return checksums;
     }
 
     private static ChangeFormat firstOf(ProducerBatch batch) {

@@ -39,19 +39,32 @@ final class RecutBatchesTest extends Story {
     }
 
     /** The batch with "cd" got an error that is retried, and the one behind it a final one. */
-    @ExpectedToFail
-    void norIfItsLastRecordHasFailedBeforeTheOthers() {
-        start(Library.LIBRDKAFKA, false);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfItsLastRecordHasFailedBeforeTheOthers(boolean pinned) {
+        start(Library.LIBRDKAFKA, pinned);
         assertThat(send(0, 0, "abcde")).isEqualTo(NONE);
         producer.reconnect(1);
         assertThat(send(1, 0, "b")).isEqualTo(INVALID_PRODUCER_EPOCH);
         assertThat(send(1, 3, "ef")).isEqualTo(INVALID_PRODUCER_EPOCH);
 
-        assertThat(send(2, 0, "cdg")).isIn(NONE, INVALID_PRODUCER_EPOCH);
+        assertThat(send(2, 0, "cdg")).isEqualTo(INVALID_PRODUCER_EPOCH);
         assertThat(send(3, 0, "h")).isEqualTo(NONE);
 
-        assertThat(saved()).startsWith("abcde").endsWith("h");
-        assertThat(saved().split("")).as(ExpectedToFail.SYMPTOM).doesNotHaveDuplicates();
+        assertThat(saved()).isEqualTo("abcdeh");
+    }
+
+    @Test
+    void newRecordsFromTheMillisecondOfSuchABatchAreNotRefusedForEver() {
+        start(Library.LIBRDKAFKA, true);
+        timestampsRise = false;
+        assertThat(send(0, 0, "abc")).isEqualTo(NONE);
+        producer.reconnect(1);
+
+        assertThat(send(1, 0, "a")).isEqualTo(INVALID_PRODUCER_EPOCH);
+        assertThat(send(1, 1, "bc")).isEqualTo(INVALID_PRODUCER_EPOCH);
+        assertThat(send(2, 0, "def")).isEqualTo(INVALID_PRODUCER_EPOCH);
+        assertThat(send(3, 0, "ghi")).isEqualTo(NONE);
     }
 
     @ParameterizedTest
