@@ -424,6 +424,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [salvage-replaced-newer-values](salvage-replaced-newer-values.md) | A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes |
 | [salvage-rule-lost-an-earlier-recovery](salvage-rule-lost-an-earlier-recovery.md) | The rule for a salvage lost the writes of an earlier recovery |
 | [salvage-took-older-changes-for-newer](salvage-took-older-changes-for-newer.md) | A salvage took older changes for newer ones |
+| [salvage-trusts-an-old-comparison](salvage-trusts-an-old-comparison.md) | A refused node that has once stopped for a recovery is said to have nothing of a later loss |
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [scrub-fell-behind](scrub-fell-behind.md) | On a busy disk the scrub fell behind |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
