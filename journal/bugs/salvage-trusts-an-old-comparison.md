@@ -1,6 +1,6 @@
 # A refused node that has once stopped for a recovery is said to have nothing of a later loss
 
-**Found by** a tester, on real nodes (t4fix3/01), after the last change to the system. It is open.
+**Found by** a tester, on real nodes (t4fix3/01), after what was then the last change to the system. Two more followed, and neither touches the salvage. It is open.
 
 **How it showed.** On a secured cluster, a recovery lost a change of `orders`. Node 2 returned and stopped for it. A second recovery lost ten acknowledged changes of `stock`, which node 2 had.
 Node 2 was removed with `--force`, which ended its certificate. As that command advises, it was started once, was refused, and was salvaged.
