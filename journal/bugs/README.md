@@ -191,6 +191,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [intake-missed-its-own-round](intake-missed-its-own-round.md) | After a handover was called off, an intake missed its own last round |
 | [java-producer-failed-too-many-batches](java-producer-failed-too-many-batches.md) | After a forced recovery, a busy Java producer failed more batches than the manual says |
 | [javascript-rounds-high-offsets](javascript-rounds-high-offsets.md) | JavaScript clients round offsets above 2^53 |
+| [join-lost-its-group-halfway](join-lost-its-group-halfway.md) | An HTTP worker that named its start was told to name one |
 | [journal-took-stray-files](journal-took-stray-files.md) | The journal destroyed an operator's files |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
