@@ -52,8 +52,8 @@ It came to light here, with one more. Each was replayed on its own commit.
 | 64010150 | A needless expiry after a stale leader's trim | Listed |
 | 65002661 | [An unformed catalog met a shift of times](bugs/unformed-catalog-shifted-no-shard.md) | Fixed |
 
-16,000 fresh seeds from 65000000 had run when this was written: 10,000 on the newest code of their moment, 1,000 on e8af159a and 5,000 on the final code.
-Two failed: 65002661 above, and 65014898, [a needless error](bugs/join-lost-its-group-halfway.md) that is listed.
+20,000 fresh seeds from 65000000 had run when this was written: 10,000 on the newest code of their moment, 1,000 on e8af159a and 9,000 on the final code.
+Three failed: 65002661 above, and two needless errors that are listed, [65014898](bugs/join-lost-its-group-halfway.md) and [65016948](bugs/worker-told-of-two-restores.md). The last is not traced.
 
 ## Scripts
 
@@ -84,7 +84,7 @@ Plain `heavy` and `broad` failed on nine cores and at a load above 80, and passe
 
 ## Fuzzing, the clone and the archive
 
-Fuzzing found [long texts](bugs/kafka-reply-too-long-to-encode.md) and [repeated names](bugs/repeated-keys-stalled-the-kafka-port.md) in Kafka requests. Both are fixed. An hour on e8af159a had run for 48 minutes, clean, when this was written.
+Fuzzing found [long texts](bugs/kafka-reply-too-long-to-encode.md) and [repeated names](bugs/repeated-keys-stalled-the-kafka-port.md) in Kafka requests. Both are fixed. An hour on e8af159a had run for 59 minutes, clean, when this was written.
 In a fresh clone of the final code `./braid demo` was right, and CI runs `mvn verify` in one. The archive, unpacked elsewhere, ran the README's first steps.
 
 ## Fixes that are left to try

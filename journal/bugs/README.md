@@ -525,6 +525,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [worker-expired-while-it-was-checked](worker-expired-while-it-was-checked.md) | A worker lost its streams while its cursors were checked for a loss |
 | [worker-that-stops-polling](worker-that-stops-polling.md) | A worker that lives but stops polling keeps its streams (open) |
+| [worker-told-of-two-restores](worker-told-of-two-restores.md) | A worker was told that two nodes of one restore had been parted |
 | [worker-with-room-starved-streams](worker-with-room-starved-streams.md) | An HTTP worker with time to spare never got some streams, or stalled after a move |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [workers-waited-after-a-resize](workers-waited-after-a-resize.md) | After a resize without room, workers waited with no error |
