@@ -9,8 +9,8 @@ import java.util.List;
 
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
-    public static final int VERSION = 7;
-    public static final int OLDEST_VERSION = 7;
+    public static final int VERSION = 8;
+    public static final int OLDEST_VERSION = 8;
     /** Stands for the node id of a client. */
     public static final int CLIENT = -1;
     /** Stands for whichever node is at an address. */

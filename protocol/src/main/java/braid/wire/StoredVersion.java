@@ -6,7 +6,7 @@ package braid.wire;
  * a release must raise it. Every earlier version is read, with zeros for the fields that it lacks.
  */
 public final class StoredVersion {
-    public static final int CURRENT = 4;
+    public static final int CURRENT = 5;
 
     private StoredVersion() {}
 }
