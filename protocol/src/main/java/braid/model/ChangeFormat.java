@@ -1,5 +1,6 @@
 package braid.model;
 
+import static java.util.Objects.requireNonNullElse;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>32: the partition that the producer chose for a change with a key. Only a pinned {@link Table} heeds it.
  * </ul>
  *
- * <p>Only Kafka's records have the last four. An instance is a reusable window onto one change, so that reading
+ * <p>Only Kafka's records have 4, 16 and 32. An instance is a reusable window onto one change, so that reading
  * allocates nothing.
  */
 public final class ChangeFormat {
@@ -34,8 +35,11 @@ public final class ChangeFormat {
     private static final int TIMESTAMP = 16;
     private static final int PARTITION = 32;
 
+    /** The most that the size of a section takes. */
+    private static final int SIZE_BYTES = 3;
+
     /** The most that the flags and the sizes of a key, a value and headers take. */
-    private static final int FRAMING_BYTES = 10;
+    private static final int FRAMING_BYTES = 1 + 3 * SIZE_BYTES;
 
     private byte[] array = Bytes.EMPTY.array();
     private int start;
@@ -59,11 +63,16 @@ public final class ChangeFormat {
         }
         checkHeaderCount(headers.size());
         Bytes encodedHeaders = encode(headers);
+        Bytes nulls = nullsIn(headers);
         checkLimit("key", key.length(), Limits.KEY_BYTES);
         checkLimit("value", value == null ? 0 : value.length(), Limits.VALUE_BYTES);
         int size = FRAMING_BYTES + key.length() + (value == null ? 0 : value.length()) + encodedHeaders.length();
-        checkLimit("change", size, Limits.CHANGE_BYTES);
-        write(out, 0, key, value, encodedHeaders);
+        int nullsSize = nulls.length() == 0 ? 0 : SIZE_BYTES + nulls.length();
+        checkLimit("change", size + nullsSize, Limits.CHANGE_BYTES);
+        write(out, nullsSize == 0 ? 0 : NULL_HEADERS, key, value, encodedHeaders);
+        if (nullsSize > 0) {
+            out.writeSized(nulls);
+        }
     }
 
     /**
@@ -243,6 +252,12 @@ public final class ChangeFormat {
         while (in.hasRemaining()) {
             headers.add(new Header(in.readSized().text(), in.readSized()));
         }
+        for (ByteReader nulls = nullHeaders().reader(); nulls.hasRemaining(); ) {
+            long index = nulls.readVarint();
+            if (index >= 0 && index < headers.size()) { // A node does not check the range.
+                headers.set((int) index, new Header(headers.get((int) index).name(), null));
+            }
+        }
         return headers;
     }
 
@@ -254,7 +269,23 @@ public final class ChangeFormat {
         ByteWriter out = new ByteWriter();
         for (Header header : headers) {
             out.writeSized(Bytes.utf8(header.name()));
-            out.writeSized(header.value());
+            out.writeSized(requireNonNullElse(header.value(), Bytes.EMPTY));
+        }
+        return out.view();
+    }
+
+    /** Returns which headers have a null value, as {@link #nullHeaders} does. */
+    public static Bytes nullsIn(List<Header> headers) {
+        if (headers.isEmpty()) {
+            return Bytes.EMPTY;
+        }
+        ByteWriter out = new ByteWriter(0);
+        int index = 0;
+        for (Header header : headers) {
+            if (header.value() == null) {
+                out.writeVarint(index);
+            }
+            index++;
         }
         return out.view();
     }

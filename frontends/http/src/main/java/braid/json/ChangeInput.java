@@ -23,10 +23,9 @@ public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
             int partition,
             @Nullable Bytes value,
             List<Header> headers,
-            Bytes nullHeaders,
             long timestamp) {
         ByteWriter out = new ByteWriter();
-        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), nullHeaders, timestamp);
+        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), ChangeFormat.nullsIn(headers), timestamp);
         if (partition >= 0) {
             ChangeFormat.pinRecord(out, 0, partition);
         }

@@ -46,7 +46,6 @@ public final class ChangeParser {
     private final JsonParser parser;
     private final @Nullable String table;
     private final List<Header> headers = new ArrayList<>();
-    private final ByteWriter nullHeaders = new ByteWriter(0);
     private @Nullable Bytes key;
     private @Nullable Bytes value;
     private @Nullable Long timestamp;
@@ -104,12 +103,9 @@ public final class ChangeParser {
         if (!delete && value == null) {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
-        if (timestamp == null && nullHeaders.size() > 0) {
-            throw invalid("A header's value is null. Only Kafka records, and copies of them, may have such a header.");
-        }
         ChangeInput change = timestamp == null
                 ? new ChangeInput(requireNonNull(key), value, headers)
-                : ChangeInput.ofRecord(key, partition, value, headers, nullHeaders.view(), timestamp);
+                : ChangeInput.ofRecord(key, partition, value, headers, timestamp);
         return salvaged == null ? change : new ChangeInput(change.encoded(), salvaged);
     }
 
@@ -165,7 +161,7 @@ public final class ChangeParser {
         for (String name = nextName(seen); name != null; name = nextName(seen)) {
             if (parser.nextToken() == JsonToken.START_ARRAY) {
                 if (parser.nextToken() == JsonToken.END_ARRAY) {
-                    countHeader(name, Bytes.EMPTY); // It has no values, but its name is remembered.
+                    countHeader(name, null); // It has no values, but its name is remembered.
                 }
                 for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
                     readHeader(name);
@@ -176,18 +172,15 @@ public final class ChangeParser {
         }
     }
 
-    /** Unlike an object, pairs keep the order among all names, and tell a null value from an empty one. */
+    /** Unlike an object, pairs keep the order among all names. */
     private void readHeaderPairs() throws IOException {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             String name = parser.isExpectedStartArrayToken() ? parser.nextTextValue() : null;
             if (name == null) {
                 throw badHeaders();
-            } else if (parser.nextToken() == JsonToken.VALUE_NULL) {
-                nullHeaders.writeVarint(headers.size());
-                addHeader(name, Bytes.EMPTY);
-            } else {
-                readHeader(name);
             }
+            parser.nextToken();
+            readHeader(name);
             if (parser.nextToken() != JsonToken.END_ARRAY) {
                 throw badHeaders();
             }
@@ -200,8 +193,8 @@ public final class ChangeParser {
     }
 
     private void readHeader(String name) throws IOException {
-        if (parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_NULL) {
-            addHeader(name, content());
+        if (parser.currentToken().isScalarValue()) {
+            addHeader(name, parser.currentToken() == JsonToken.VALUE_NULL ? null : content());
             return;
         }
         if (parser.isExpectedStartObjectToken() && "base64".equals(parser.nextFieldName())) {
@@ -211,18 +204,18 @@ public final class ChangeParser {
                 return;
             }
         }
-        throw invalid("The header \"" + name + "\" must be text, {\"base64\": \"...\"}, or a list of those.");
+        throw invalid("The header \"" + name + "\" must be text, null, {\"base64\": \"...\"}, or a list of those.");
     }
 
-    private void addHeader(String name, Bytes content) {
+    private void addHeader(String name, @Nullable Bytes content) {
         countHeader(name, content);
         headers.add(new Header(name, content));
     }
 
     /** Stops as soon as {@link ChangeFormat} is sure to refuse, before millions of headers are made. */
-    private void countHeader(String name, Bytes content) {
+    private void countHeader(String name, @Nullable Bytes content) {
         ChangeFormat.checkHeaderCount(++headerCount);
-        headerBytes += utf8(name).length() + content.length();
+        headerBytes += utf8(name).length() + (content == null ? 0 : content.length());
         if (headerBytes > Limits.CHANGE_BYTES) {
             throw tooLarge("The change", Limits.CHANGE_BYTES);
         }

@@ -91,7 +91,7 @@ public final class ChangeWriter {
 
     /**
      * Writes a change that no reader was given, such that {@link ChangeParser} makes the same bytes of it. Headers that an object cannot
-     * hold exactly, for their order or a null value, become a list of pairs.
+     * hold exactly, for their order, become a list of pairs.
      */
     public void writeExactly(
             @Nullable String table, int partition, long sequence, ChangeFormat change, @Nullable Salvaged salvaged)
@@ -106,11 +106,10 @@ public final class ChangeWriter {
         writeBytes(KEY, "key_base64", change.hasKey() ? change.key() : null);
         writeBytes(VALUE, "value_base64", change.value());
         List<Header> headers = change.headers();
-        if (change.nullHeaders().length() == 0
-                && headers.stream().map(Header::name).distinct().count() == headers.size()) {
+        if (headers.stream().map(Header::name).distinct().count() == headers.size()) {
             writeHeaders(headers);
         } else {
-            writeHeaderPairs(headers, change.nullHeaders());
+            writeHeaderPairs(headers);
         }
         if (change.hasTimestamp()) {
             json.writeNumberField("timestamp", change.timestamp());
@@ -121,20 +120,12 @@ public final class ChangeWriter {
         json.writeEndObject();
     }
 
-    private void writeHeaderPairs(List<Header> headers, Bytes nullIndexes) throws IOException {
-        Set<Long> nulls = new HashSet<>();
-        for (ByteReader in = nullIndexes.reader(); in.hasRemaining(); ) {
-            nulls.add(in.readVarint());
-        }
+    private void writeHeaderPairs(List<Header> headers) throws IOException {
         field(HEADERS).writeStartArray();
-        for (int i = 0; i < headers.size(); i++) {
+        for (Header header : headers) {
             json.writeStartArray();
-            writeHeaderValues(List.of(Bytes.utf8(headers.get(i).name())));
-            if (nulls.contains((long) i)) {
-                json.writeNull();
-            } else {
-                writeHeaderValues(List.of(headers.get(i).value()));
-            }
+            writeHeaderValue(Bytes.utf8(header.name()));
+            writeHeaderValue(header.value());
             json.writeEndArray();
         }
         json.writeEndArray();
@@ -229,10 +220,10 @@ public final class ChangeWriter {
     private void writeHeaders(List<Header> headers) throws IOException {
         field(HEADERS).writeStartObject();
         if (!headers.isEmpty()) {
-            Map<String, List<Bytes>> byName = new LinkedHashMap<>();
+            Map<String, List<Header>> byName = new LinkedHashMap<>();
             headers.forEach(header -> byName.computeIfAbsent(header.name(), name -> new ArrayList<>())
-                    .add(header.value()));
-            for (Map.Entry<String, List<Bytes>> named : byName.entrySet()) {
+                    .add(header));
+            for (Map.Entry<String, List<Header>> named : byName.entrySet()) {
                 json.setHighestNonEscapedChar(
                         hasUnicodeLineEnd(Bytes.utf8(named.getKey())) ? ONLY_ASCII : ANY_CHARACTER);
                 json.writeFieldName(named.getKey());
@@ -243,22 +234,30 @@ public final class ChangeWriter {
         json.writeEndObject();
     }
 
-    private void writeHeaderValues(List<Bytes> values) throws IOException {
-        if (values.size() > 1) {
+    private void writeHeaderValues(List<Header> ofOneName) throws IOException {
+        if (ofOneName.size() > 1) {
             json.writeStartArray();
         }
-        for (Bytes value : values) {
-            int chars = charsIn(value);
-            if (chars != NOT_TEXT) {
-                writeText(value, chars);
-            } else {
-                json.writeStartObject();
-                json.writeBinaryField("base64", value.copy());
-                json.writeEndObject();
-            }
+        for (Header header : ofOneName) {
+            writeHeaderValue(header.value());
         }
-        if (values.size() > 1) {
+        if (ofOneName.size() > 1) {
             json.writeEndArray();
+        }
+    }
+
+    private void writeHeaderValue(@Nullable Bytes value) throws IOException {
+        if (value == null) {
+            json.writeNull();
+            return;
+        }
+        int chars = charsIn(value);
+        if (chars != NOT_TEXT) {
+            writeText(value, chars);
+        } else {
+            json.writeStartObject();
+            json.writeBinaryField("base64", value.copy());
+            json.writeEndObject();
         }
     }
 

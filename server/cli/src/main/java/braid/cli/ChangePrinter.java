@@ -77,8 +77,10 @@ final class ChangePrinter {
         for (Header header : change.bytes().headers()) {
             append("  [");
             show(Bytes.utf8(header.name()));
-            append("=");
-            show(header.value());
+            if (header.value() != null) {
+                append("=");
+                show(header.value());
+            }
             append("]");
         }
         lines.writeByte('\n');

@@ -157,7 +157,7 @@ final class SimHttp {
         List<Header> ofChange = change.required("headers")
                 .propertyStream()
                 .map(each ->
-                        new Header(each.getKey(), Bytes.utf8(each.getValue().asText())))
+                        new Header(each.getKey(), each.getValue().isNull() ? null : Bytes.utf8(each.getValue().asText())))
                 .toList();
         Write write = cluster.history.identify(
                 position,

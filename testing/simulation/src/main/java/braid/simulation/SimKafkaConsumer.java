@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -183,13 +184,13 @@ final class SimKafkaConsumer {
 
     private void onRecord(Record record) {
         List<Header> headers = Arrays.stream(record.headers())
-                .map(header -> new Header(header.key(), Bytes.of(header.value())))
+                .map(header -> new Header(header.key(), header.value() == null ? null : Bytes.of(header.value())))
                 .toList();
         int own = headers.size() - 3;
         Write write = cluster.history.identify(
                 bytesOf(record.key()), record.hasValue() ? bytesOf(record.value()) : null, headers.subList(0, own));
-        check(headers.get(own).value().text().equals(write.table().name()), "A record names another table", write);
-        long sequence = Long.parseLong(headers.get(own + 2).value().text());
+        check(write.table().name().equals(headers.get(own).valueText()), "A record names another table", write);
+        long sequence = Long.parseLong(requireNonNull(headers.get(own + 2).valueText()));
         reading.onRecord(offset, record.offset(), write, sequence);
         if (cluster.history.loss() == null) {
             cluster.times.onKafkaRecord(write, record.timestamp());

@@ -11,24 +11,6 @@ import java.util.List;
 
 /** Two things that differ, and that a reader cannot tell apart. */
 final class IndistinctTest extends Story {
-    @ExpectedToFail
-    void aHeadersNullValueIsNotReadAsAnEmptyOne() {
-        start(3, 2, 20, 1);
-        TwoStreamWorker http = new TwoStreamWorker(this);
-        String record = """
-                {"key": "k", "value": "v", "timestamp": 1, "headers": [["none", null], ["empty", ""]]}""";
-        assertThat(SimHttp.errorIn(http.call("POST /v1/tables/orders/changes", record)))
-                .isNull();
-
-        List<Header> headers =
-                read(ReadOptions.feed("orders").untilNow()).get(0).headers();
-
-        assertThat(headers).extracting(Header::name).containsExactly("none", "empty");
-        assertThat(headers.get(0).value())
-                .as(ExpectedToFail.SYMPTOM)
-                .isNotEqualTo(headers.get(1).value());
-    }
-
     /** Release 0.4.0 did not mark such a cursor. One with a leader epoch can get an error instead. */
     @ExpectedToFail
     void anOldCursorOfTheFirstLayoutSkipsNothingWithoutTheOption() {

@@ -1,5 +1,6 @@
 package braid.bench.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import braid.bench.system.BenchWrite;
@@ -101,7 +102,7 @@ final class Tap {
                 for (Scan scan = batch == null ? null : batch.scan(); scan != null && scan.next(); ) {
                     ChangeFormat change = scan.bytes();
                     Bytes body = requireNonNullElseGet(
-                            change.value(), () -> change.headers().get(0).value());
+                            change.value(), () -> requireNonNull(change.headers().get(0).value()));
                     Expected expected = byBody.remove(body);
                     if (expected == null) {
                         throw new IllegalStateException("A write was saved twice: " + body.text());

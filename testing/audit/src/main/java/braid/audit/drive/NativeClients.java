@@ -259,7 +259,7 @@ final class NativeClients {
         long at = scene.now();
         List<Change> changes = batch.changes();
         for (Change change : changes) {
-            String id = change.headers().get(0).value().text();
+            String id = requireNonNull(change.headers().get(0).valueText());
             scene.got(new Got(
                     at,
                     reader,
