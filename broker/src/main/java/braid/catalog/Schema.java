@@ -274,12 +274,15 @@ public final class Schema {
 
         /** Returns this definition as it is once a proposal has been decided. */
         public Definition settling(long proposal, List<Integer> homes) {
-            return new Definition(feed.withSettled(proposal, homes), ticket, firstEra, firstOffset, lastJump);
+            return with(feed.withSettled(proposal, homes));
         }
 
         public Definition prunedLike(Feed pruned) {
-            return new Definition(
-                    feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket, firstEra, firstOffset, lastJump);
+            return with(feed.withHorizons(pruned.oldestKept(), pruned.horizons()));
+        }
+
+        public Definition with(Feed changed) {
+            return new Definition(changed, ticket, firstEra, firstOffset, lastJump);
         }
     }
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled the outcome of every proposal up to this number is known here
  * @param oldestKept 0, or once old layouts have been dropped, the version from which none is missing
  * @param horizons of the streams that had a hand-off between the first layout and that one
+ * @param earliest what its Kafka consumers are owed when they start at the earliest offset
  */
 public record Feed(
         int id,
@@ -39,7 +40,8 @@ public record Feed(
         List<Layout> layouts,
         long settled,
         long oldestKept,
-        List<Horizon> horizons) {
+        List<Horizon> horizons,
+        Earliest earliest) {
 
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
@@ -91,20 +93,24 @@ public record Feed(
                         : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied, all))
                 .toList();
         return new Feed(
-                id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of());
+                id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of(), Earliest.YOUNG);
     }
 
     public Feed withLayouts(List<Layout> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons);
+        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons, earliest);
     }
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
     public Feed withSettled(long proposal, List<Integer> newHomes) {
-        return new Feed(id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons);
+        return new Feed(id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others);
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others, earliest);
+    }
+
+    public Feed withEarliest(Earliest other) {
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, other);
     }
 
     public boolean isTable() {
