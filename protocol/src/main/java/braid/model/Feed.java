@@ -93,7 +93,17 @@ public record Feed(
                         : homeAmong(layout.starts()[s], layout.endOf(s, shards), occupied, all))
                 .toList();
         return new Feed(
-                id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of(), Earliest.YOUNG);
+                id,
+                identity & 0xFFFF_FFFF_FFFFL,
+                name,
+                tables,
+                prefixes,
+                homes,
+                List.of(layout),
+                0,
+                0,
+                List.of(),
+                Earliest.YOUNG);
     }
 
     public Feed withLayouts(List<Layout> others) {
@@ -102,7 +112,8 @@ public record Feed(
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
     public Feed withSettled(long proposal, List<Integer> newHomes) {
-        return new Feed(id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest);
+        return new Feed(
+                id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
