@@ -1,6 +1,7 @@
 package braid.model;
 
 import static java.util.Objects.requireNonNullElse;
+
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;

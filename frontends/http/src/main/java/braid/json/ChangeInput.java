@@ -19,13 +19,10 @@ public record ChangeInput(Bytes encoded, @Nullable Salvaged salvaged) {
 
     /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key or in a pinned table, it goes to the partition of that number. */
     static ChangeInput ofRecord(
-            @Nullable Bytes key,
-            int partition,
-            @Nullable Bytes value,
-            List<Header> headers,
-            long timestamp) {
+            @Nullable Bytes key, int partition, @Nullable Bytes value, List<Header> headers, long timestamp) {
         ByteWriter out = new ByteWriter();
-        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), ChangeFormat.nullsIn(headers), timestamp);
+        ChangeFormat.writeRecord(
+                out, key, partition, value, ChangeFormat.encode(headers), ChangeFormat.nullsIn(headers), timestamp);
         if (partition >= 0) {
             ChangeFormat.pinRecord(out, 0, partition);
         }

@@ -7,7 +7,6 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.Limits;
-import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;

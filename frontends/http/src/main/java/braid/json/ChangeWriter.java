@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Header;
-import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -21,11 +20,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

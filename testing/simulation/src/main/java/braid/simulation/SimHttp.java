@@ -156,8 +156,11 @@ final class SimHttp {
         JsonNode value = change.required("value");
         List<Header> ofChange = change.required("headers")
                 .propertyStream()
-                .map(each ->
-                        new Header(each.getKey(), each.getValue().isNull() ? null : Bytes.utf8(each.getValue().asText())))
+                .map(each -> new Header(
+                        each.getKey(),
+                        each.getValue().isNull()
+                                ? null
+                                : Bytes.utf8(each.getValue().asText())))
                 .toList();
         Write write = cluster.history.identify(
                 position,

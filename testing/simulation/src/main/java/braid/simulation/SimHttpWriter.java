@@ -139,8 +139,7 @@ final class SimHttpWriter {
         ObjectNode line =
                 Json.mapper().createObjectNode().put("key", write.key().text());
         ObjectNode headers = line.putObject("headers");
-        write.headers()
-                .forEach(header -> headers.put(header.name(), header.valueText()));
+        write.headers().forEach(header -> headers.put(header.name(), header.valueText()));
         Bytes value = write.value();
         return (value == null ? line.put("op", "delete") : line.put("value", value.text())).toString();
     }

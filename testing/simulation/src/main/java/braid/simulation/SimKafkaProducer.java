@@ -320,7 +320,10 @@ final class SimKafkaProducer {
                             write.value() == null ? null : write.value().copy(),
                             write.headers().stream()
                                     .map(header -> new RecordHeader(
-                                            header.name(), header.value() == null ? null : header.value().copy()))
+                                            header.name(),
+                                            header.value() == null
+                                                    ? null
+                                                    : header.value().copy()))
                                     .toArray(RecordHeader[]::new)))
                     .toArray(SimpleRecord[]::new);
             var data = new PartitionProduceData()

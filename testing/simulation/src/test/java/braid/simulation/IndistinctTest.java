@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Cursor;
-import braid.model.Header;
 import braid.model.Lineage;
-import java.util.List;
 
 /** Two things that differ, and that a reader cannot tell apart. */
 final class IndistinctTest extends Story {

@@ -20,9 +20,12 @@ final class NullHeadersTest extends Story {
         TwoStreamWorker http = new TwoStreamWorker(this);
         String record = """
                 {"key": "k", "value": "v", "timestamp": 1, "headers": [["none", null], ["empty", ""]]}""";
-        assertThat(SimHttp.errorIn(http.call("POST /v1/tables/orders/changes", record))).isNull();
+        assertThat(SimHttp.errorIn(http.call("POST /v1/tables/orders/changes", record)))
+                .isNull();
 
-        assertThat(read(ReadOptions.feed("orders").untilNow())).extracting(Change::headers).containsExactly(HEADERS);
+        assertThat(read(ReadOptions.feed("orders").untilNow()))
+                .extracting(Change::headers)
+                .containsExactly(HEADERS);
     }
 
     @Test
@@ -31,10 +34,15 @@ final class NullHeadersTest extends Story {
         TwoStreamWorker http = new TwoStreamWorker(this);
         world.await(cluster.operator.writer().put("orders", Bytes.utf8("k"), Bytes.utf8("v"), HEADERS));
 
-        JsonNode change = http.call("GET /v1/feeds/orders/changes?until_now=true", "").required("changes").required(0);
+        JsonNode change = http.call("GET /v1/feeds/orders/changes?until_now=true", "")
+                .required("changes")
+                .required(0);
         assertThat(change.required("headers")).hasToString("{\"none\":null,\"empty\":\"\"}");
-        assertThat(SimHttp.errorIn(http.call("POST /v1/tables/orders/changes", change.toString()))).isNull();
+        assertThat(SimHttp.errorIn(http.call("POST /v1/tables/orders/changes", change.toString())))
+                .isNull();
 
-        assertThat(read(ReadOptions.feed("orders").untilNow())).extracting(Change::headers).containsExactly(HEADERS, HEADERS);
+        assertThat(read(ReadOptions.feed("orders").untilNow()))
+                .extracting(Change::headers)
+                .containsExactly(HEADERS, HEADERS);
     }
 }

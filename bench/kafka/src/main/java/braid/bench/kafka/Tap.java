@@ -102,7 +102,8 @@ final class Tap {
                 for (Scan scan = batch == null ? null : batch.scan(); scan != null && scan.next(); ) {
                     ChangeFormat change = scan.bytes();
                     Bytes body = requireNonNullElseGet(
-                            change.value(), () -> requireNonNull(change.headers().get(0).value()));
+                            change.value(),
+                            () -> requireNonNull(change.headers().get(0).value()));
                     Expected expected = byBody.remove(body);
                     if (expected == null) {
                         throw new IllegalStateException("A write was saved twice: " + body.text());

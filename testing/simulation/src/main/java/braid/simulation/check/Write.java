@@ -1,7 +1,7 @@
 package braid.simulation.check;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import braid.model.Header;
 import braid.model.PartitionIds;
@@ -53,7 +53,8 @@ public final class Write {
                 PartitionIds.of(table.id(), table.pinned() ? pinnedPartitionOf(id, table) : table.partitionOf(key));
         this.key = key;
         this.value = filler == null ? null : Bytes.utf8(id + ":" + filler);
-        this.headers = filler == null ? List.of(new Header("id", Bytes.utf8(id + ":")), new Header("none", null)) : List.of();
+        this.headers =
+                filler == null ? List.of(new Header("id", Bytes.utf8(id + ":")), new Header("none", null)) : List.of();
         this.sentAt = sentAt;
     }
 
@@ -66,7 +67,9 @@ public final class Write {
     static int idIn(@Nullable Bytes value, List<Header> headers) {
         Bytes carrier = value != null
                 ? value
-                : headers.isEmpty() ? Bytes.EMPTY : requireNonNullElse(headers.get(0).value(), Bytes.EMPTY);
+                : headers.isEmpty()
+                        ? Bytes.EMPTY
+                        : requireNonNullElse(headers.get(0).value(), Bytes.EMPTY);
         String start = carrier.slice(0, Math.min(10, carrier.length())).text();
         try {
             return Integer.parseInt(start, 0, Math.max(0, start.indexOf(':')), 10);
