@@ -32,6 +32,7 @@ public final class StoredShard {
     private final StoredHistory history;
     private final LiveLogs unsealed;
     private final Registers registers;
+    private final StepFunction termIds;
 
     private StoredShard(Disk disk, StoredLog log) {
         Checkpoint checkpoint = log.checkpoint();
@@ -42,7 +43,13 @@ public final class StoredShard {
         this.unsealed = new LiveLogs(manifest.lastPositions(), new Visits());
         this.registers = new Registers(saved == null ? List.of() : saved.registers());
         ProducerStates sessions = new ProducerStates(saved == null ? ProducerStates.Saved.NONE : saved.sessions());
+        this.termIds = new LogMarks(saved == null ? null : saved.marks()).epochs;
+        long last = checkpoint == null ? Stamps.NONE : checkpoint.stamp();
         for (Entry entry : log.entries()) {
+            if (entry.termStart() != null) {
+                termIds.add(new StepFunction.Step(last, entry.termStart().id()));
+            }
+            last = entry.stamp();
             Command command = Shard.commandOf(entry);
             if (command instanceof Command.Block block) {
                 new Sequencer().apply(entry.stamp(), block, sessions, unsealed::append);
@@ -65,6 +72,11 @@ public final class StoredShard {
 
     public StoredLog log() {
         return log;
+    }
+
+    /** Returns the id of the term in which a stamp was logged. */
+    public int termIdAt(long stamp) {
+        return (int) termIds.at(stamp).value();
     }
 
     public List<Register> registers() {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.ObjLongConsumer;
 
 /**
  * What the folder of a stopped node has, and the cluster lacks since a forced recovery. That is a left-out replica's changes after the
@@ -130,7 +129,7 @@ public final class LeftOutFolder {
         for (StoredShard replica : replicas) {
             Map<String, Long> counts = new TreeMap<>();
             for (Named table : tablesOf(replica)) {
-                read(replica, table, (run, keptThrough) -> counts.merge(table.name, (long) run.count(), Long::sum));
+                read(replica, table, lost -> counts.merge(table.name, (long) lost.run().count(), Long::sum));
             }
             LogPosition end = replica.log().end();
             if (!counts.isEmpty()) {
@@ -143,11 +142,11 @@ public final class LeftOutFolder {
 
     /** Hands over a table's missing changes, shard by shard, and so each partition's in the order in which they were saved. */
     public void read(String name, Consumer<Run> use) throws IOException {
-        read(name, (run, keptThrough) -> use.accept(run));
+        readLost(name, lost -> use.accept(lost.run()));
     }
 
     /** Does the same, with the stamp through which the cluster is proven to have the table's changes in each one's shard. */
-    public void read(String name, ObjLongConsumer<Run> use) throws IOException {
+    public void readLost(String name, Consumer<LostRun> use) throws IOException {
         List<Source> sources = sourcesOf(name);
         if (sources.stream().anyMatch(source -> source.table.kept && isUncompared(source.replica))) {
             throw notCompared();
@@ -208,13 +207,17 @@ public final class LeftOutFolder {
                         .formatted(Words.shards(uncompared())));
     }
 
-    private void read(StoredShard replica, Named table, ObjLongConsumer<Run> use) throws IOException {
+    private void read(StoredShard replica, Named table, Consumer<LostRun> use) throws IOException {
         Comparison comparison = comparisons.get(replica.log().shard());
         if (!table.kept) {
-            replica.read(table.id, Stamps.NONE, run -> use.accept(run, Stamps.NONE));
+            replica.read(table.id, Stamps.NONE, run -> use.accept(lost(replica, Stamps.NONE, run)));
         } else if (isLeftOut(replica) && comparison != null && !isUncompared(replica) && comparison.isLacking()) {
-            replica.read(table.id, comparison.keptThrough(), run -> use.accept(run, comparison.keptThrough()));
+            replica.read(table.id, comparison.keptThrough(), run -> use.accept(lost(replica, comparison.keptThrough(), run)));
         }
+    }
+
+    private static LostRun lost(StoredShard replica, long keptThrough, Run run) {
+        return new LostRun(replica.log().shard(), replica.termIdAt(run.stamp()), keptThrough, run);
     }
 
     private List<Named> tablesOf(StoredShard replica) {

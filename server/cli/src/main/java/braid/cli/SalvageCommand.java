@@ -131,9 +131,10 @@ final class SalvageCommand extends BraidCommand {
         } else {
             AtomicLong printed = new AtomicLong();
             int lastRecovery = found.lastRecovery();
-            found.read(name, (run, keptThrough) -> {
+            found.readLost(name, lost -> {
+ Run run = lost.run();
                 long first = printed.getAndAdd(run.count());
-                print(writer, known, run, i -> new Salvaged(keptThrough, run.stamp(), first + i, lastRecovery));
+                print(writer, known, run, i -> new Salvaged(lost.shard(), lost.termId(), run.stamp(), PartitionIds.partition(run.partition()), run.firstSequence() + i, lost.keptThrough(), lastRecovery, first + i));
             });
             if (printed.get() == 0) {
                 found.requireNews();

@@ -153,7 +153,7 @@ class InterruptedSalvageTest {
         Path file = Files.writeString(
                 folder.resolve(table),
                 "{\"key\": null, \"partition\": 0, \"timestamp\": 1, \"value\": \"keyless\", \"salvaged\": \"%s\"}"
-                        .formatted(new Salvaged(1, 2, 0, 0)));
+                        .formatted(new Salvaged(0, 7, 2, 0, 1, 1, 0, 0)));
         shell.run("put", table, "--file", file).succeeded();
 
         shell.run("put", table, "--file", file, "--resume", "0").succeeded();
@@ -208,7 +208,7 @@ class InterruptedSalvageTest {
         for (int i = from; i < to; i++) {
             String[] change = LOST.get(i).split("=", -1);
             lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
-                    .formatted(change[0], change[1], new Salvaged(1, firstStamp + i, i, 0)));
+                    .formatted(change[0], change[1], new Salvaged(0, 7, firstStamp + i, 0, i + 1, 1, 0, i)));
         }
         Path file = Files.write(folder.resolve(table), lines);
         return shell.run(Stream.concat(Stream.of("put", table, "--file", file), Stream.of(options))

@@ -227,9 +227,9 @@ class SalvageCommandTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp, 0, 0)),
-                            line.formatted("lost", new Salvaged(Stamps.NONE, stamp + 1, 1, 0)),
-                            line.formatted("kept", new Salvaged(Stamps.NONE, stamp + 2, 2, 0))));
+                            line.formatted("kept", new Salvaged(0, 7, stamp, 0, 1, Stamps.NONE, 0, 0)),
+                            line.formatted("lost", new Salvaged(0, 7, stamp + 1, 0, 2, Stamps.NONE, 0, 1)),
+                            line.formatted("kept", new Salvaged(0, 7, stamp + 2, 0, 3, Stamps.NONE, 0, 2))));
 
             shell.run("put", "orders", "--file", file).succeeded();
 
