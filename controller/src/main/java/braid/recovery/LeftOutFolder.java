@@ -129,7 +129,10 @@ public final class LeftOutFolder {
         for (StoredShard replica : replicas) {
             Map<String, Long> counts = new TreeMap<>();
             for (Named table : tablesOf(replica)) {
-                read(replica, table, lost -> counts.merge(table.name, (long) lost.run().count(), Long::sum));
+                read(
+                        replica,
+                        table,
+                        lost -> counts.merge(table.name, (long) lost.run().count(), Long::sum));
             }
             LogPosition end = replica.log().end();
             if (!counts.isEmpty()) {
@@ -212,7 +215,10 @@ public final class LeftOutFolder {
         if (!table.kept) {
             replica.read(table.id, Stamps.NONE, run -> use.accept(lost(replica, Stamps.NONE, run)));
         } else if (isLeftOut(replica) && comparison != null && !isUncompared(replica) && comparison.isLacking()) {
-            replica.read(table.id, comparison.keptThrough(), run -> use.accept(lost(replica, comparison.keptThrough(), run)));
+            replica.read(
+                    table.id,
+                    comparison.keptThrough(),
+                    run -> use.accept(lost(replica, comparison.keptThrough(), run)));
         }
     }
 

@@ -132,9 +132,21 @@ final class SalvageCommand extends BraidCommand {
             AtomicLong printed = new AtomicLong();
             int lastRecovery = found.lastRecovery();
             found.readLost(name, lost -> {
- Run run = lost.run();
+                Run run = lost.run();
                 long first = printed.getAndAdd(run.count());
-                print(writer, known, run, i -> new Salvaged(lost.shard(), lost.termId(), run.stamp(), PartitionIds.partition(run.partition()), run.firstSequence() + i, lost.keptThrough(), lastRecovery, first + i));
+                print(
+                        writer,
+                        known,
+                        run,
+                        i -> new Salvaged(
+                                lost.shard(),
+                                lost.termId(),
+                                run.stamp(),
+                                PartitionIds.partition(run.partition()),
+                                run.firstSequence() + i,
+                                lost.keptThrough(),
+                                lastRecovery,
+                                first + i));
             });
             if (printed.get() == 0) {
                 found.requireNews();
