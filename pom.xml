@@ -13,6 +13,7 @@
         <module>runtime</module>
         <module>testing/harness</module>
         <module>testing/failures</module>
+        <module>testing/runner</module>
         <module>client</module>
         <module>raft</module>
         <module>storage</module>
@@ -34,7 +35,9 @@
     <properties>
         <maven.compiler.release>17</maven.compiler.release>
         <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-        <argLine>-Xmx3g --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
+        <argLine>"@${maven.multiModuleProjectDirectory}/testing/test.options"</argLine>
+        <!-- .ci/run compiles with all checks into another folder, beside the tests. -->
+        <build.folder>target</build.folder>
     </properties>
 
     <dependencyManagement>
@@ -120,6 +123,11 @@
             <scope>test</scope>
         </dependency>
         <dependency>
+            <groupId>org.junit.platform</groupId>
+            <artifactId>junit-platform-launcher</artifactId>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
             <groupId>org.assertj</groupId>
             <artifactId>assertj-core</artifactId>
             <version>3.27.7</version>
@@ -139,6 +147,7 @@
     </dependencies>
 
     <build>
+        <directory>${project.basedir}/${build.folder}</directory>
         <pluginManagement>
             <plugins>
                 <plugin>
@@ -160,14 +169,6 @@
                         <!-- Many tests start node processes of their own, so each JVM of tests gets eight cores. -->
                         <forkCount>0.125C</forkCount>
                         <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
-                        <properties>
-                            <!-- In a thread of its own, since a read from a pipe ignores an interrupt. -->
-                            <configurationParameters>
-                                junit.jupiter.execution.timeout.default = 10m
-                                junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
-                                junit.jupiter.extensions.autodetection.enabled = true
-                            </configurationParameters>
-                        </properties>
                     </configuration>
                 </plugin>
                 <plugin>
@@ -202,6 +203,30 @@
             <modules>
                 <module>testing/kafka-peers</module>
             </modules>
+        </profile>
+        <!-- For testing/run: each module writes down the class path of its tests. -->
+        <profile>
+            <id>queue</id>
+            <build>
+                <plugins>
+                    <plugin>
+                        <artifactId>maven-dependency-plugin</artifactId>
+                        <version>3.8.1</version>
+                        <executions>
+                            <execution>
+                                <id>test-classpath</id>
+                                <phase>package</phase>
+                                <goals>
+                                    <goal>build-classpath</goal>
+                                </goals>
+                                <configuration>
+                                    <outputFile>${project.build.directory}/test.classpath</outputFile>
+                                </configuration>
+                            </execution>
+                        </executions>
+                    </plugin>
+                </plugins>
+            </build>
         </profile>
         <!-- The formatter check, Error Prone and NullAway. -Dquick leaves them out. -->
         <profile>

@@ -67,6 +67,15 @@
     </dependencies>
 
     <build>
+        <testResources>
+            <testResource>
+                <directory>src/test/resources</directory>
+            </testResource>
+            <testResource>
+                <directory>src/test/filtered</directory>
+                <filtering>true</filtering>
+            </testResource>
+        </testResources>
         <plugins>
             <!-- target/braid.jar holds everything, and runs with java -jar. -->
             <plugin>
@@ -155,10 +164,6 @@
                                     <includes>
                                         <include>**/*IT.java</include>
                                     </includes>
-                                    <systemPropertyVariables>
-                                        <braid.version>${project.version}</braid.version>
-                                        <braid.repository>${settings.localRepository}</braid.repository>
-                                    </systemPropertyVariables>
                                 </configuration>
                             </execution>
                         </executions>

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ResourceBundle;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What is shipped, used from outside the checkout. */
 @Timeout(600)
 final class PackagingIT {
-    private static final String VERSION = System.getProperty("braid.version");
+    private static final ResourceBundle BUILD = ResourceBundle.getBundle("build");
+    private static final String VERSION = BUILD.getString("version");
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
 
     @TempDir
@@ -103,8 +105,7 @@ final class PackagingIT {
         }
         // Braid is found only in the private repository, and all else where this build got it.
         bash("mvn -B -q -Dbraid.version=%s -Dmaven.repo.local=repository -Dbuild.repository='%s' package"
-                .formatted(
-                        VERSION, Path.of(System.getProperty("braid.repository")).toUri()));
+                .formatted(VERSION, Path.of(BUILD.getString("repository")).toUri()));
 
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(1))) {
             new Shell(cluster.servers())
