@@ -34,7 +34,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
                 throw failure;
             }
             throw new AssertionError(
-                    "The bug seems to be fixed. Make this an ordinary test, and remove its line from the README.");
+                    "The bug seems to be fixed. Make this an ordinary test, and remove it from docs/known-issues.md.");
         }
     }
 }
