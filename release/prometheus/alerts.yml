@@ -26,11 +26,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Stop no other node until it is back or replaced."
 
-      - alert: BraidNodeAwaitsConsent
-        expr: max by (job) (braid_nodes_awaiting_consent) > 0
+      - alert: BraidLostChanges
+        expr: braid_lost_files > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes keep changes that a forced recovery lost. Their shards are short of copies until you decide."
+          summary: "{{ $labels.instance }} has files of changes that the cluster has lost. Salvage them, and then delete them."
 
       - alert: BraidShardShortOfACopy
         expr: max by (job) (braid_cluster_shards_short_of_a_copy) > 0

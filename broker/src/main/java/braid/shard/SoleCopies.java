@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.catalog.Schema;
 import braid.host.Disk;
+import braid.host.UnreadablePages;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
@@ -16,7 +17,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Guards the shards that have no replica but this node's. Damage cuts the journal short, and nobody could repair them. */
-final class SoleCopies {
+public final class SoleCopies {
+    /** How the names of the files begin that have what the cluster has lost. Only an operator deletes them. */
+    public static final String LOST = "lost.";
+
+    /** How the names of the copies of a damaged journal's files begin. */
+    public static final String JOURNAL_COPY = LOST + "journal.";
+
     private static final Logger LOG = LoggerFactory.getLogger(SoleCopies.class);
 
     /** The files by which an operator lets one start go ahead: without what follows the damage, or without whole shards. */
@@ -24,7 +31,7 @@ final class SoleCopies {
 
     private static final String CONSENT_TO_ALL = "accept-total-loss";
 
-    /** The start of an empty file's name, whose end says what the last start refused to lose. A consent counts only for that. */
+    /** The start of an empty file's name, whose end says where the sound journal ended at the last refusal. A consent counts only for that. */
     private static final String REFUSED = "loss-refused-";
 
     private static final String WAY_ON = "Or, to give up all that follows the damage, create an empty file named "
@@ -52,7 +59,7 @@ final class SoleCopies {
                     shardsWhere(context, holding -> holding.voters().equals(alone) && !left.contains(holding.shard()));
             boolean total = left.isEmpty() || !gone.isEmpty();
             String wayOn = total ? wayOnWithout(gone) : WAY_ON;
-            String asking = REFUSED + (total ? Integer.toHexString(gone.hashCode()) : "part");
+            String asking = REFUSED + (total ? "total-" : "") + Integer.toHexString(lost.checksumOfEnds());
             if (!refused.contains(asking)) {
                 delete(disk, given, refused);
                 ask(disk, asking);
@@ -61,6 +68,7 @@ final class SoleCopies {
             if (!given.contains(CONSENT_TO_ALL) && (total || given.isEmpty())) {
                 throw refusal(sole, wayOn);
             }
+            copyJournal(disk, context.loop().random().nextInt());
         }
         if (!given.isEmpty() && !refused.isEmpty()) {
             LOG.warn("Found {}: giving up what the journal has lost", String.join(" and ", given));
@@ -71,6 +79,22 @@ final class SoleCopies {
         }
         delete(disk, given, refused);
         return shardsWhere(context, holding -> lost != null && !holding.voters().equals(alone));
+    }
+
+    /** The next writes take the place of what follows the damage, which may still be sound. */
+    private static void copyJournal(Disk disk, int number) throws IOException {
+        String prefix = "%s%08x.".formatted(JOURNAL_COPY, number);
+        try {
+            for (String name : disk.list("journal")) {
+                UnreadablePages.copy(disk, name, prefix + name);
+            }
+        } catch (Disk.FullException noRoom) {
+            delete(disk, disk.list(prefix), List.of());
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "There is no room for a copy of the damaged journal. Nothing was changed. Free some, and start the node again.");
+        }
+        disk.syncFolder();
     }
 
     private static void ask(Disk disk, String name) throws IOException {

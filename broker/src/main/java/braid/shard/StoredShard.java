@@ -7,7 +7,7 @@ import braid.model.BraidException;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
-import braid.model.Run;
+import braid.model.RunIndex;
 import braid.model.Stamps;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A replica in the folder of a stopped node, with its whole log applied: any entry may have been acknowledged. Reading it changes
+ * A replica that is stopped or set aside, with its whole log applied: any entry may have been acknowledged. Reading it changes
  * nothing, and blocks.
  */
 public final class StoredShard {
@@ -34,7 +34,7 @@ public final class StoredShard {
     private final Registers registers;
     private final StepFunction termIds;
 
-    private StoredShard(Disk disk, StoredLog log) {
+    public StoredShard(Disk disk, StoredLog log) {
         Checkpoint checkpoint = log.checkpoint();
         Shard.Saved saved = checkpoint == null ? null : Records.decode(Shard.Saved.class, checkpoint.state());
         Manifest manifest = saved == null ? Manifest.EMPTY : Manifest.decode(saved.logs());
@@ -92,6 +92,10 @@ public final class StoredShard {
                 .toList();
     }
 
+    public boolean hasChangeAfter(int table, long stamp) {
+        return stamp < unsealed.lastStamp() && unsealed.hasChangedAfter(partitionsOf(table), stamp);
+    }
+
     /** Returns whether a table is sure to have had a change up to a stamp. It reads only the later ones. */
     public boolean hasChangeThrough(int table, long stamp) throws IOException {
         if (stamp == Stamps.NONE || stamp < history.manifest().trimmedThrough()) {
@@ -99,9 +103,11 @@ public final class StoredShard {
         }
         Set<Long> begunLater = new HashSet<>();
         try {
-            read(table, stamp, run -> {
-                if (run.firstSequence() == 1) {
-                    begunLater.add(run.partition());
+            read(table, stamp, piece -> {
+                for (RunIndex run = piece.runIndex(); run.next(); ) {
+                    if (run.firstSequence() == 1) {
+                        begunLater.add(run.partition());
+                    }
                 }
             });
         } catch (BraidException damaged) {
@@ -112,12 +118,15 @@ public final class StoredShard {
     }
 
     /** Hands over a table's retained changes after a stamp, in the order in which they were saved. */
-    public void read(int table, long after, Consumer<Run> use) throws IOException {
-        PartitionSet partitions = PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
-        Consumer<Piece> expand = piece -> Piece.runsOf(List.of(piece)).forEach(use);
-        history.read(partitions, after, expand);
+    public void read(int table, long after, Consumer<Piece> use) throws IOException {
+        PartitionSet partitions = partitionsOf(table);
+        history.read(partitions, after, use);
         unsealed.piecesAfter(Math.max(after, history.manifest().through())).stream()
-                .filter(piece -> piece.hasAny(run -> partitions.contains(run.partition())))
-                .forEach(expand);
+                .filter(piece -> partitions.contains(piece.partition()))
+                .forEach(use);
+    }
+
+    private static PartitionSet partitionsOf(int table) {
+        return PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
     }
 }

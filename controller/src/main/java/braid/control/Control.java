@@ -11,9 +11,9 @@ import braid.placement.NodeLifecycle;
 import braid.placement.ReplicaAssigner;
 import braid.placement.SlowCheck;
 import braid.protocol.AdminProtocol.ClusterStatus;
-import braid.recovery.ConsentWaits;
 import braid.recovery.Forks;
 import braid.recovery.HistoryCheck;
+import braid.recovery.LostFiles;
 import braid.recovery.ReplicaDisposer;
 import braid.recovery.Restores;
 import braid.recovery.RivalCatalogCheck;
@@ -38,7 +38,8 @@ public final class Control {
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
         SlowCheck slowCheck = new SlowCheck(context, shards);
-        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
+        LostFiles lostFiles = new LostFiles(context.host(), shards, catalog);
+        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation, lostFiles::losses);
         handover = new LeaderHandover(context, shards.replicas(), catalog);
         CatalogSync spreader = new CatalogSync(context, catalog, editor);
         CatalogDiscovery greeter = new CatalogDiscovery(context, shards.replicas(), catalog, spreader);
@@ -46,7 +47,7 @@ public final class Control {
         founding =
                 new Founding(context.loop(), context.config(), context.peers(), shards.replicas(), catalog, founders);
         health = new Health(context, catalog, surveyor, founding);
-        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
+        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader, lostFiles);
         Joiner joiner = new Joiner(context, catalog, spreader, founders, disposer::stopAsRefused);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
@@ -62,7 +63,7 @@ public final class Control {
         new DuplicateNodeCheck(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        disposer.start(editor);
+        disposer.start();
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new RivalCatalogCheck(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
@@ -82,7 +83,7 @@ public final class Control {
         new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
-        context.counters().add("nodes_awaiting_consent", () -> ConsentWaits.count(catalog));
+        context.counters().add("lost_files", () -> lostFiles.losses().files().size());
     }
 
     public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {

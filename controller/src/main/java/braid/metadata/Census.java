@@ -110,6 +110,11 @@ public final class Census {
                 .toList();
     }
 
+    public List<String> lostFilesOf(int node) {
+        Report report = reports.get(node);
+        return report == null ? List.of() : report.losses().files();
+    }
+
     public boolean isLed(int shard) {
         return leaders.containsKey(shard);
     }

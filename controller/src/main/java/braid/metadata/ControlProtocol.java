@@ -90,7 +90,16 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             boolean diskHung,
             boolean onProbation,
             List<Integer> unreached,
-            List<Integer> lostTables) {}
+            List<Integer> lostTables,
+            Losses losses) {}
+
+    /**
+     * What a node keeps of what the cluster has lost.
+     *
+     * @param files the names of its lost files
+     * @param unsaved the left-out shards for which it cannot write one, and {@code obstacle} what to do about that
+     */
+    public record Losses(List<String> files, List<Integer> unsaved, String obstacle) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
+import braid.metadata.ControlProtocol.Losses;
 import braid.metadata.ControlProtocol.Report;
 import braid.metadata.ControlProtocol.Reports;
 import braid.metadata.ControlProtocol.Survey;
@@ -21,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Asks many nodes how they are. Each asks its children in the {@link CatalogTree} and hands them the rest, so none talks to all. */
@@ -30,13 +32,16 @@ public final class Surveyor {
     private final CatalogCopy catalog;
     private final LongSupplier historyBytes;
     private final BooleanSupplier onProbation;
+    private final Supplier<Losses> losses;
 
     public Surveyor(
             NodeContext context,
             Shards shards,
             CatalogCopy catalog,
             LongSupplier historyBytes,
-            BooleanSupplier onProbation) {
+            BooleanSupplier onProbation,
+ Supplier<Losses> losses) {
+ this.losses = losses;
         this.onProbation = onProbation;
         this.historyBytes = historyBytes;
         this.context = context;
@@ -151,6 +156,7 @@ public final class Surveyor {
                 shards.all().stream()
                         .flatMap(shard -> LostTables.in(shard, catalog).stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                losses.get());
     }
 }

@@ -12,7 +12,6 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Slow;
 import braid.control.Control;
-import braid.metadata.ConsentWait;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
@@ -70,12 +69,8 @@ final class ClusterDoctor {
                     suspension,
                     "Accept an admin's token, revoke again each that was revoked since, and then accept *.");
         }
+        status.problems().forEach(doctor::examineLostChanges);
         status.nodes().stream()
-                .flatMap(node -> Stream.ofNullable(ConsentWait.of(catalog, node.id())))
-                .forEach(wait -> doctor.add(
-                        CRITICAL, Ailment.AWAITS_CONSENT, "node " + wait.node(), wait.cause(), wait.remedy()));
-        status.nodes().stream()
-                .filter(node -> ConsentWait.of(catalog, node.id()) == null)
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
@@ -267,6 +262,18 @@ final class ClusterDoctor {
                     problem.substring(0, reason).toLowerCase(Locale.ROOT),
                     "Held, and closed to clients.",
                     "They are held" + problem.substring(reason + Control.HELD.length()));
+        }
+    }
+
+    private void examineLostChanges(String problem) {
+        if (problem.startsWith(Assessment.LOST_CHANGES)) {
+            int remedy = problem.indexOf(". ") + 2;
+            add(
+                    WARNING,
+                    Ailment.LOST_CHANGES,
+                    problem.substring(Assessment.LOST_CHANGES.length(), problem.indexOf(',')),
+                    problem.substring(0, remedy - 1),
+                    problem.substring(remedy));
         }
     }
 

@@ -32,7 +32,6 @@ import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
 import braid.recovery.Forks;
-import braid.recovery.NoNews;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
 import braid.shard.PrefixCounts;
@@ -148,11 +147,6 @@ public final class Node {
     /** Does the same, and with {@code security} asks clients for tokens. The host's network must then have TLS. */
     public static Node start(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         return new Node(host, config, security);
-    }
-
-    /** See {@link NoNews}. Blocks. */
-    public void markFolderUntilNews() throws IOException {
-        NoNews.mark(context.host(), catalog, context.self());
     }
 
     public NodeContext context() {

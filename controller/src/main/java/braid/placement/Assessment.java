@@ -10,7 +10,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
 import braid.metadata.Census;
-import braid.metadata.ConsentWait;
+import braid.metadata.ControlProtocol.Losses;
 import braid.model.Feed;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -38,8 +38,13 @@ public final class Assessment {
     public static final String LOST_TABLES = "The catalog has lost these tables: ";
 
     public static final String SALVAGE_TABLES =
-            "Stop a node of each for a moment, and get the changes out with 'braid node salvage'."
+            "Stop a node of each for a moment, and get the changes out with 'braid node salvage FOLDER --all'."
                     + " Then give them up with 'braid cluster set --retention DURATION --force'.";
+
+    /** How the problems of a node's lost changes begin. The remedy follows the first sentence. */
+    public static final String LOST_CHANGES = "Lost changes are on ";
+
+    private static final int FILES_NAMED = 3;
 
     private final CatalogCopy catalog;
     /** Whether the catalog's leader has confirmed the copy. If not, any node may have been given replicas since. */
@@ -122,16 +127,32 @@ public final class Assessment {
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
-        // Programs wait for health, and a lost table keeps none of them from working.
+        // Programs wait for health, and neither a lost table nor a lost file keeps them from working.
         boolean healthy = problems.isEmpty();
         List<Integer> lost = census.lostTables(catalog);
         if (!lost.isEmpty()) {
             problems.add(LOST_TABLES + lost.stream().map(id -> "#" + id).collect(joining(", "))
                     + ". The shards that have their changes trim nothing. " + SALVAGE_TABLES);
         }
+        census.reports().forEach(report -> assess(report.node(), report.losses()));
         boolean available = catalog.charter().formed()
                 && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
         return new ClusterStatus(catalog.cluster(), available, healthy, nodes, shards, problems, catalog.settings());
+    }
+
+    private void assess(int node, Losses losses) {
+        List<String> files = losses.files();
+        if (!files.isEmpty()) {
+            String more = files.size() > FILES_NAMED ? " and %d more".formatted(files.size() - FILES_NAMED) : "";
+            problems.add(LOST_CHANGES
+                    + "node %d, in %s%s. Run 'braid node salvage FOLDER/lost.*' there, and then delete those files."
+                            .formatted(node, files.stream().limit(FILES_NAMED).collect(joining(", ")), more));
+        }
+        if (!losses.unsaved().isEmpty()) {
+            problems.add(LOST_CHANGES
+                    + "node %d, which sets %s aside until it can save them in a file. %s"
+                            .formatted(node, Words.shards(losses.unsaved()), losses.obstacle()));
+        }
     }
 
     private boolean takesWrites(int shard) {
@@ -144,10 +165,7 @@ public final class Assessment {
     private NodeStatus assess(Member member) {
         Card card = member.card();
         int node = card.node();
-        ConsentWait wait = ConsentWait.of(catalog, node);
-        if (wait != null) {
-            problems.add(wait.cause() + " " + wait.remedy());
-        } else if (!census.isUp(node)) {
+        if (!census.isUp(node)) {
             problems.add(
                     member.lost()
                             ? "Node %d is lost. Start it, or retire it with 'braid node remove %d'."

@@ -8,7 +8,6 @@ import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Member;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
-import braid.metadata.ConsentWait;
 import braid.metadata.ControlProtocol.Missing;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
@@ -45,14 +44,14 @@ public final class NodeLifecycle {
     public void start(Shards shards) {
         editor.serve(
                 DrainNode.class,
-                drain -> (drain.forRemoval() ? requireLiveSuccessors(drain.node()) : completedFuture(null))
+                drain -> (drain.forRemoval() ? requireLiveSuccessors(drain.node(), false) : completedFuture(null))
                         .thenCompose(enough -> editor.order(
                                 RequestOrdering.node(drain.node()),
                                 drain.ticket(),
                                 draft -> setDraining(draft, drain.node(), drain.draining()))));
         editor.serve(
                 RemoveNode.class,
-                remove -> requireLiveSuccessors(remove.node())
+                remove -> requireLiveSuccessors(remove.node(), !remove.force())
                         .thenCompose(enough -> editor.decide(draft -> {
                             long held = remove(draft, remove.node(), remove.force());
                             editor.orders().confirm(draft, RequestOrdering.node(remove.node()), remove.ticket());
@@ -94,7 +93,7 @@ public final class NodeLifecycle {
     }
 
     /** A node that is down counts as a member until it is marked as lost, but may never take a replica again. */
-    private CompletableFuture<?> requireLiveSuccessors(int node) {
+    private CompletableFuture<?> requireLiveSuccessors(int node, boolean guardsLostFiles) {
         Member member = catalog.member(node);
         List<Integer> others = successorsOf(node);
         boolean beginsOrEnds = member != null && (member.takesReplicas() || heldBy(node) == 0);
@@ -109,6 +108,9 @@ public final class NodeLifecycle {
                         ErrorCode.UNAVAILABLE,
                         "Without node %d, too few would be left to hold replicas, since the nodes %s are down. Start them, or add a node first."
                                 .formatted(node, down));
+            }
+            if (guardsLostFiles && !census.lostFilesOf(node).isEmpty()) {
+                throw stillToSalvage(node);
             }
         });
     }
@@ -129,9 +131,6 @@ public final class NodeLifecycle {
         long held = heldBy(node);
         boolean isDue = catalog.member(node) != null || (force && node >= 0 && !catalog.wasRemoved(node));
         if (isDue && held == 0) {
-            if (!force) {
-                requireNothingToSalvage(node);
-            }
             retire(draft, catalog, List.of(node));
         } else if (!catalog.wasRemoved(node)) {
             setDraining(draft, node, true);
@@ -139,18 +138,17 @@ public final class NodeLifecycle {
         return held;
     }
 
-    private void requireNothingToSalvage(int node) {
-        ConsentWait wait = ConsentWait.of(catalog, node);
-        if (wait != null) {
-            Member member = catalog.member(node);
-            String drained = member != null && member.duty() == Duty.DRAINING
-                    ? " It stays drained until 'braid node drain %d --cancel'.".formatted(node)
-                    : "";
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "%s So it was not removed. %s Or add --force, if the folder is salvaged or gone.%s"
-                            .formatted(wait.cause(), wait.remedy(), drained));
-        }
+    /** Once the node is removed, nothing would remind the operator of its files. */
+    private BraidException stillToSalvage(int node) {
+        Member member = catalog.member(node);
+        String drained = member != null && member.duty() == Duty.DRAINING
+                ? " It stays drained until 'braid node drain %d --cancel'.".formatted(node)
+                : "";
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("Node %d was not removed, since it has files of lost changes. Run 'braid node salvage FOLDER/lost.*' there,"
+                                + " and then delete those files. Or add --force.%s")
+                        .formatted(node, drained));
     }
 
     /** Keeps nothing of nodes but their ids. */

@@ -8,7 +8,6 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
-import braid.metadata.ConsentWait;
 import braid.metadata.ControlProtocol.Arrived;
 import braid.metadata.ControlProtocol.CaughtUp;
 import braid.metadata.Draft;
@@ -92,8 +91,7 @@ public final class ReplicaAssigner {
                                 catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
                                 node -> census.isUp(node)
-                                        && census.canSave(node)
-                                        && ConsentWait.of(catalog, node) == null,
+                                        && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
                                 stalled);
                     })

@@ -64,8 +64,8 @@ final class CatalogRecovery {
     private CompletableFuture<Done> takeOver(TakeOverCatalog request) {
         catalog.absorb(request.news());
         return catalog.save()
-                .thenCompose(saved -> disposer.askForConsentToCatalog())
-                .thenApply(asked -> {
+                .thenCompose(saved -> disposer.saveCatalog())
+                .thenApply(tried -> {
                     Replicas replicas = shards.replicas();
                     replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
                     ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
@@ -76,7 +76,7 @@ final class CatalogRecovery {
                                     request.step().lastStamp())) {
                         throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
                     }
-                    disposer.requireCatalogDispensable();
+                    disposer.requireCatalogSaved();
                     takingOver = request.step();
                     replicas.forceRecover(
                             Catalog.SHARD,

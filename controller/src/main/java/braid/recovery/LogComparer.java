@@ -19,8 +19,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds where a log that a forced recovery has left out parts from the shard's present log, by the {@link TermIds} of both. */
 record LogComparer(Shards shards, Peers peers) {
-    /** A comparison, and whether the cluster can do without the left-out replica's files of what both logs have. */
-    record Finding(Comparison comparison, boolean filesAreSpare) {}
+    /**
+     * How much the cluster has of a left-out replica. It holds only while the replica and the shard's era stay as they were, so it
+     * is used at once and never stored.
+     *
+     * @param term of the era that the shard was in
+     * @param keptThrough the cluster lacks the replica's changes after this stamp
+     * @param filesAreSpare whether the cluster can do without the replica's files of what both logs have
+     */
+    record Comparison(ReplicaStatus replica, long term, long keptThrough, boolean filesAreSpare) {
+        /** The cluster lacks no change. */
+        static final long ALL = Long.MAX_VALUE;
+
+        int shard() {
+            return replica.shard();
+        }
+    }
 
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(ReadTermIds.class, (link, read) -> {
@@ -37,7 +51,7 @@ record LogComparer(Shards shards, Peers peers) {
         return lastChangeIn(leftOut) > shardOf(leftOut).logs().history().trimmedThrough();
     }
 
-    long lastChangeIn(ReplicaStatus leftOut) {
+    private long lastChangeIn(ReplicaStatus leftOut) {
         return shardOf(leftOut).lastLoggedChange();
     }
 
@@ -46,7 +60,7 @@ record LogComparer(Shards shards, Peers peers) {
      *
      * @param onlyHolder whether no other has that history, so that this one must read all its files first
      */
-    CompletableFuture<Finding> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
+    CompletableFuture<Comparison> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
         TermIds own = TermIds.of(shardOf(leftOut));
         long lastChange = lastChangeIn(leftOut);
         return peers.call(holder, new ReadTermIds(leftOut.shard(), succession.term()))
@@ -54,13 +68,12 @@ record LogComparer(Shards shards, Peers peers) {
                     long shared = own.sharedWith(present.ids());
 
                     boolean lacksNothing = lastChange <= shared || succession.rulesOutCommitsAfter(shared, leftOut);
-                    Comparison found =
-                            new Comparison(leftOut.shard(), succession.term(), lacksNothing ? Comparison.ALL : shared);
+                    long keptThrough = lacksNothing ? Comparison.ALL : shared;
                     return peers.call(
                                     holder,
                                     new OfferFiles(
                                             leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
-                            .handle((done, refusal) -> new Finding(found, refusal == null));
+                            .handle((done, refusal) -> new Comparison(leftOut, succession.term(), keptThrough, refusal == null));
                 });
     }
 

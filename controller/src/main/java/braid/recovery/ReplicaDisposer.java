@@ -23,7 +23,7 @@ import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
 import braid.raft.Role;
-import braid.recovery.LogComparer.Finding;
+import braid.recovery.LogComparer.Comparison;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -42,15 +42,12 @@ import org.slf4j.LoggerFactory;
  * those are, and may itself have been recovered from an old copy. So a replica goes only once the shard's own nodes show
  * that they hold it. Until then one that was left out is <em>set aside</em>: it serves nobody, but a recovery can use it.
  *
- * <p>A left-out replica with a change, table, feed, token or setting that the cluster lacks goes only with the operator's
- * {@link Consent}. Without that the node stops and keeps all its replicas, so that they can be {@linkplain LeftOutFolder salvaged}.
+ * <p>What the cluster lacks of a left-out replica is first saved in a {@link LostFile}. If that fails the replica stays set aside,
+ * and the node goes on serving its other shards.
  */
 public final class ReplicaDisposer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisposer.class);
     private static final long TICK_MICROS = 250_000;
-
-    /** An unused consent lasts at least so long, since the node may catch up with others that were left out before it hears of the recovery. */
-    private static final long LEAST_CONSENT_MICROS = 10_000_000;
 
     private final NodeContext context;
     private final Shards shards;
@@ -59,8 +56,7 @@ public final class ReplicaDisposer {
     private final Surveyor surveyor;
     private final CatalogSync spreader;
     private final LogComparer comparer;
-    private final Consent consent;
-    private final ConsentWaits waits;
+    private final LostFiles lostFiles;
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
@@ -68,18 +64,11 @@ public final class ReplicaDisposer {
     /** By shard, the era of a recovery that the cluster has no record of, and has gone on without. */
     private final Map<Integer, Long> overruled = new HashMap<>();
 
-    private final long startedMicros;
-    private @Nullable BraidException joinRefusal;
-    private boolean stopping;
     private boolean asking;
     private boolean freeing;
 
-    /** Whether a replica has been discarded since the start. */
-    private boolean rejoining;
-
-    /** Blocks. */
     public ReplicaDisposer(
-            NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, CatalogSync spreader) {
+            NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, CatalogSync spreader, LostFiles lostFiles) {
         this.context = context;
         this.shards = shards;
         this.replicas = shards.replicas();
@@ -87,27 +76,20 @@ public final class ReplicaDisposer {
         this.surveyor = surveyor;
         this.spreader = spreader;
         this.comparer = new LogComparer(shards, context.peers());
-        this.consent = new Consent(context.host());
-        this.waits = new ConsentWaits(context.self(), context.loop(), context.leaders(), catalog);
-        this.startedMicros = context.loop().nowMicros();
+        this.lostFiles = lostFiles;
     }
 
-    public void start(Editor editor) {
+    public void start() {
         comparer.serve(context.dispatcher());
-        waits.serve(shards, editor);
-        consent.shown().stream()
-                .flatMap(each -> Stream.ofNullable(replicas.status(each.shard())))
-                .filter(this::isUnrecorded)
-                .forEach(this::markOverruled);
+        lostFiles.start();
         replicas.onSuperseded(this::onLaterEra);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
         setAside();
     }
 
-    /** Stops a node that may not join. One that was removed first compares its left-out replicas, or they could never be salvaged. */
+    /** Stops a node that may not join. One that was removed first saves what the cluster lacks of its left-out replicas. */
     public void stopAsRefused(BraidException refusal) {
-        joinRefusal = refusal;
         var unused = catalog.refresh()
                 .thenCompose(fresh -> {
                     List<Integer> due =
@@ -116,11 +98,15 @@ public final class ReplicaDisposer {
                             ? dispose(due, !replicas.isDiskFull()).thenRun(() -> {})
                             : completedFuture(null);
                 })
-                .whenComplete((compared, unanswered) -> {
-                    if (!stopping) {
-                        context.loop().fail(refusal);
-                    }
-                });
+                .whenComplete((compared, unanswered) -> context.loop().fail(withLostFiles(refusal)));
+    }
+
+    private BraidException withLostFiles(BraidException refusal) {
+        return lostFiles.losses().files().isEmpty()
+                ? refusal
+                : new BraidException(
+                        refusal.code(),
+                        refusal.getMessage() + " Its files " + LostFiles.PREFIX + "* have what a forced recovery lost: see 'braid node salvage'.");
     }
 
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
@@ -144,12 +130,8 @@ public final class ReplicaDisposer {
     }
 
     private void look() {
-
-        if ((consent.isOpen() || waits.isListed()) && hasRejoined()) {
-            consent.end();
-            waits.withdraw();
-        }
-        if (stopping || (asking && (freeing || !replicas.isDiskFull()))) {
+        lostFiles.forgetFailuresExcept(leftOut().stream().map(ReplicaStatus::shard).toList());
+        if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
@@ -166,14 +148,6 @@ public final class ReplicaDisposer {
             freeing = true;
             Futures.whenDone(context.loop(), dispose(due, false), done -> freeing = false, refusal -> freeing = false);
         }
-    }
-
-    private boolean hasRejoined() {
-        return catalog.hasBeenCurrent()
-                && (rejoining || context.loop().nowMicros() - startedMicros > LEAST_CONSENT_MICROS)
-                && replicas.statuses().stream()
-                        .noneMatch(replica ->
-                                isLeftOut(replica) || isUnrecorded(replica) || isBeingTakenOver(replica.shard()));
     }
 
     /**
@@ -196,7 +170,7 @@ public final class ReplicaDisposer {
                             return Futures.all(leftOut().stream()
                                             .map(replica -> compare(replica, census))
                                             .toList())
-                                    .thenAccept(found -> decide(stillValid(found, due), census, wholly));
+                                    .thenCompose(found -> saveAndDiscard(found.stream().flatMap(Optional::stream).filter(each -> due.contains(each.shard())).toList(), wholly));
                         }));
     }
 
@@ -208,14 +182,10 @@ public final class ReplicaDisposer {
                     && isUnrecorded(replica)
                     && (Ids.mayClash(catalog, replica)
                             || presentLeader(shard, census).isPresent())) {
-                markOverruled(replica);
+                overruled.put(shard, Eras.of(replica.term()));
                 setAside();
             }
         }
-    }
-
-    private void markOverruled(ReplicaStatus replica) {
-        overruled.put(replica.shard(), Eras.of(replica.term()));
     }
 
     private void dropMoved(List<Integer> due, Census census, boolean wholly) {
@@ -234,7 +204,7 @@ public final class ReplicaDisposer {
     }
 
     /** Yields nothing while no node is seen to hold the shard's present history. */
-    private CompletableFuture<Optional<Finding>> compare(ReplicaStatus leftOut, Census census) {
+    private CompletableFuture<Optional<Comparison>> compare(ReplicaStatus leftOut, Census census) {
         int shard = leftOut.shard();
         Optional<Integer> holder = isUnwanted(leftOut) ? presentHolder(shard, census) : Optional.empty();
         if (holder.isEmpty()) {
@@ -244,114 +214,49 @@ public final class ReplicaDisposer {
             return comparer.compare(leftOut, successionOf(shard), holder.get(), soundCopiesOf(shard, census) < 2)
                     .handle((found, unanswered) -> Optional.ofNullable(found));
         }
-        boolean lacking = shard == Catalog.SHARD && !onlyInOwnCatalog().isEmpty();
-        return completedFuture(Optional.of(
-                new Finding(new Comparison(shard, presentTerm(shard), lacking ? Stamps.NONE : Comparison.ALL), true)));
+        return completedFuture(Optional.of(new Comparison(leftOut, presentTerm(shard), Comparison.ALL, true)));
     }
 
-    /** A further recovery may have been heard of while the answers came. */
-    private List<Finding> stillValid(List<Optional<Finding>> found, List<Integer> due) {
-        List<Integer> unwanted = leftOut().stream()
-                .filter(this::isUnwanted)
-                .map(ReplicaStatus::shard)
-                .filter(due::contains)
-                .toList();
-        return found.stream()
-                .flatMap(Optional::stream)
-                .filter(each -> unwanted.contains(each.comparison().shard()) && isOfPresentEra(each.comparison()))
-                .toList();
-    }
-
-    private boolean isOfPresentEra(Comparison comparison) {
-        return comparison.term() == presentTerm(comparison.shard());
-    }
-
-    /**
-     * While one replica is to be kept, the node keeps those too that the cluster has whole, so that a whole cluster can go back to
-     * them. It stops only once it has compared them all, so that one salvage finds everything.
-     */
-    private void decide(List<Finding> found, Census census, boolean wholly) {
-        if (stopping) {
-            return;
-        }
-        List<Comparison> compared = found.stream().map(Finding::comparison).toList();
-        List<Comparison> toKeep = compared.stream()
-                .filter(each -> each.isLacking() && !consent.covers(each, lastRecovery()))
-                .toList();
-        List<ReplicaStatus> uncompared = uncompared(compared);
-        boolean keepsAll =
-                !toKeep.isEmpty() || (!consent.isGiven() && uncompared.stream().anyMatch(this::mayBeLacking));
-        List<Comparison> toDiscard = found.stream()
-                .filter(Finding::filesAreSpare)
-                .map(Finding::comparison)
-                .filter(each -> each.isLacking() ? consent.covers(each, lastRecovery()) : !keepsAll)
-                .toList();
-        for (Comparison each : toDiscard) {
-            makeRoom(each.shard());
-            if (wholly) {
-                discard(each.shard());
-            }
-        }
-        if (!toKeep.isEmpty() && uncompared.isEmpty() && toDiscard.isEmpty()) {
-            stop(compared, toKeep, census);
-        }
-    }
-
-    private List<ReplicaStatus> uncompared(List<Comparison> compared) {
-        return replicas.statuses().stream()
-                .filter(replica -> isLeftOut(replica)
-                        || isBeingGivenUp(catalog, context.self(), replica)
-                        || hasYetToHearOfItsEra(replica))
-                .filter(replica -> compared.stream()
-                        .noneMatch(each -> each.shard() == replica.shard() && each.term() == presentTerm(each.shard())))
-                .toList();
-    }
-
-    /**
-     * Saves what a salvage needs. Neither a disk nor a catalog that does not answer keeps the node from stopping. A salvage holds the
-     * comparisons against the last copy of the catalog, so the node runs on if that has come to leave out more in the meantime.
-     */
-    private void stop(List<Comparison> compared, List<Comparison> toKeep, Census census) {
-        stopping = true;
-        List<Integer> lacking = toKeep.stream().map(Comparison::shard).toList();
-        BraidException why = conflict(lacking, census);
-        int lastRecovery = lastRecovery();
-        CompletableFuture<Boolean> voided = consent.voidFileUnlessAbout(toKeep, lastRecovery);
-        CompletableFuture<Boolean> marked = replicas.isDiskFull()
-                ? voided.thenCompose(done -> consent.askWithoutRoom(lastRecovery))
-                : completedFuture(false);
-        CompletableFuture<Boolean> saved = catalog.save()
-                .thenCompose(done -> voided)
-                .thenCompose(done -> consent.askFor(compared))
-                .exceptionally(failure -> false);
-        CompletableFuture<Boolean> both =
-                CompletableFuture.allOf(marked, saved, waits.report(lacking)).handle((done, refusal) -> true);
-        BraidException unsaved = new BraidException(
-                why.code(),
-                why.getMessage() + " The disk is full or stuck. Before a salvage, mend that and start the node again.");
-        var unused = Futures.within(context.loop(), ConsentWaits.REPORT_MICROS, both, false)
-                .thenRun(() -> {
-                    if (!saved.getNow(false)) {
-                        context.loop().fail(unsaved);
-                    } else if (uncompared(compared).isEmpty()) {
-                        context.loop().fail(why);
-                    } else {
-                        cancelStop();
+    private CompletableFuture<?> saveAndDiscard(List<Comparison> compared, boolean wholly) {
+        List<Comparison> valid = compared.stream().filter(this::stillHolds).toList();
+        return lostFiles.save(valid, isCatalogLeftOut()).thenRun(() -> {
+            for (Comparison each : valid) {
+                if (stillHolds(each) && each.filesAreSpare() && lostFiles.covers(each) && !namesTables(each.shard())) {
+                    makeRoom(each.shard());
+                    if (wholly) {
+                        discard(each.shard());
                     }
-                });
+                }
+            }
+        });
     }
 
-    /** The operator has not seen the comparisons that were just saved, so no consent may cover them. */
-    private void cancelStop() {
-        stopping = false;
-        var unused = consent.askFor(List.copyOf(consent.shown()));
-        if (joinRefusal != null) {
-            stopAsRefused(joinRefusal);
-        }
+    /** A further recovery may have been heard of since, or the replica may have been taken back or replaced. */
+    private boolean stillHolds(Comparison comparison) {
+        ReplicaStatus now = replicas.status(comparison.shard());
+        ReplicaStatus then = comparison.replica();
+        return now != null
+                && isLeftOut(now)
+                && isUnwanted(now)
+                && comparison.term() == presentTerm(now.shard())
+                && now.lastTerm() == then.lastTerm()
+                && now.lastIndex() == then.lastIndex();
     }
 
-    private int lastRecovery() {
-        return catalog.checksumOfRecovery(catalog.recoveries().size());
+    /** Only the left-out catalog knows the names of lost tables, so it goes after the replicas that may have their changes. */
+    private boolean namesTables(int shard) {
+        return shard == Catalog.SHARD
+                && replicas.statuses().stream()
+                        .filter(replica -> replica.shard() != Catalog.SHARD && comparer.hasChanges(replica))
+                        .anyMatch(replica -> isLeftOut(replica)
+                                || isUnrecorded(replica)
+                                || isBeingGivenUp(catalog, context.self(), replica)
+                                || hasYetToHearOfItsEra(replica));
+    }
+
+    private boolean isCatalogLeftOut() {
+        ReplicaStatus own = replicas.status(Catalog.SHARD);
+        return own != null && isLeftOut(own);
     }
 
     private void makeRoom(int shard) {
@@ -366,7 +271,6 @@ public final class ReplicaDisposer {
 
     private void discard(int shard) {
         LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
-        rejoining = true;
         Holding holding = requireNonNull(catalog.holding(shard));
         if (isOverruled(requireNonNull(replicas.status(shard)))) {
             replicas.removeOverruled(shard, presentTerm(shard), Members.of(holding.replicas()));
@@ -452,54 +356,24 @@ public final class ReplicaDisposer {
         return catalog.get(Schema.TAKEOVER, shard) != null;
     }
 
-    /** Guesses, for a replica that cannot be compared yet, from the safe points of its shard's recoveries. It deletes nothing of that one. */
-    private boolean mayBeLacking(ReplicaStatus leftOut) {
-        int shard = leftOut.shard();
-        return shard == Catalog.SHARD
-                ? !onlyInOwnCatalog().isEmpty()
-                : Catalog.Recovery.concerning(List.of(shard), catalog.recoveries()).stream()
-                        .anyMatch(recovery -> recovery.keptIn(shard) < comparer.lastChangeIn(leftOut));
+    /** Tries to save what only this node's log of the catalog has, since a recovery puts the copy in its place. */
+    CompletableFuture<?> saveCatalog() {
+        return isCatalogLeftOut() ? lostFiles.save(List.of(wholeCatalog()), true) : completedFuture(null);
     }
 
-    /** Must be done before {@link #requireCatalogDispensable} refuses, since the operator may then stop the node at once. */
-    CompletableFuture<Boolean> askForConsentToCatalog() {
-        if (lostWithoutConsent().isEmpty()) {
-            return completedFuture(true);
+    /** Throws unless that has succeeded. */
+    void requireCatalogSaved() {
+        if (isCatalogLeftOut() && !lostFiles.covers(wholeCatalog())) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %d must first save what an earlier recovery has lost of its catalog. Free some room on its disk."
+                            .formatted(context.self()));
         }
-        Comparison whole = wholeCatalog();
-        return consent.voidFileUnlessAbout(List.of(whole), lastRecovery())
-                .thenCompose(done -> consent.askAlsoFor(whole));
     }
 
     private Comparison wholeCatalog() {
-        return new Comparison(Catalog.SHARD, presentTerm(Catalog.SHARD), Stamps.NONE);
-    }
-
-    private List<String> lostWithoutConsent() {
-        ReplicaStatus own = replicas.status(Catalog.SHARD);
-        return consent.covers(wholeCatalog(), lastRecovery()) || own == null || !isLeftOut(own)
-                ? List.of()
-                : onlyInOwnCatalog();
-    }
-
-    /** Throws if this node's log of the catalog has something that the copy lacks. A recovery puts the copy in its place. */
-    void requireCatalogDispensable() {
-        List<String> lacking = lostWithoutConsent();
-        if (!lacking.isEmpty()) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    ("Nothing was changed: node %d has a catalog that an earlier recovery has left out, and these would be lost: %s."
-                                    + " Stop it, and see 'braid node salvage FOLDER'. To give them up, start it with an empty file named"
-                                    + " %s in its data folder. See 'Two histories' in docs/nodes.md.")
-                            .formatted(
-                                    context.self(), lacking.stream().limit(10).collect(joining("; ")), Consent.FILE));
-        }
-    }
-
-    private List<String> onlyInOwnCatalog() {
-        return new LeftOutCatalog(
-                        requireNonNull(shards.get(Catalog.SHARD)).loggedRegisters(""), catalog.factsAfter(Edition.NONE))
-                .onlyHere();
+        return new Comparison(
+                requireNonNull(replicas.status(Catalog.SHARD)), presentTerm(Catalog.SHARD), Comparison.ALL, true);
     }
 
     /** Returns a node with the shard's present log. Without a leader, most of the others must have it: they may need this node's vote. */
@@ -551,29 +425,5 @@ public final class ReplicaDisposer {
                         && leader.term() >= stray.lastTerm()
                         && Eras.of(leader.term()) == Eras.of(stray.term())
                         && !leader.members().isVoter(context.self()));
-    }
-
-    /** The catalog may already be moving the shard to nodes that have the other history too, or have just stopped for it. */
-    private boolean hasEndedOn(int node, int shard, Census census) {
-        ReplicaStatus replica = census.replica(node, shard);
-        return replica == null
-                ? !requireNonNull(catalog.holding(shard)).replicas().contains(node)
-                : isLeftOut(replica);
-    }
-
-    private BraidException conflict(List<Integer> lacking, Census census) {
-        List<Integer> holders = lacking.stream()
-                .flatMap(shard -> catalog.replicasOf(shard).stream().filter(node -> !hasEndedOn(node, shard, census)))
-                .filter(node -> node != context.self())
-                .distinct()
-                .sorted()
-                .toList();
-        return new BraidException(
-                ErrorCode.CONFLICT,
-                ("This node has changes of %s that the cluster lacks since a forced recovery, and that may have been acknowledged."
-                                + " The cluster's history is on nodes %s, and this node's is kept. 'braid node salvage FOLDER' gets the"
-                                + " changes out. To give them up, create an empty file named %s in the data folder and start the"
-                                + " node. See 'Two histories' in docs/nodes.md.")
-                        .formatted(Words.shards(lacking), holders, Consent.FILE));
     }
 }

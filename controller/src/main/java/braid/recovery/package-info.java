@@ -1,6 +1,6 @@
 /**
  * Forced recoveries and restores. {@code ShardRecovery} previews and applies a recovery, and {@code Restores} records
- * a start from a backup. Afterwards the {@code ReplicaDisposer} deals with replicas that were left out, the
+ * a start from a backup. Afterwards the {@code ReplicaDisposer} saves what the cluster lacks of left-out replicas in {@code LostFile}s and deletes them, the
  * {@code ShardFinder}, {@code LostRecoveries} and {@code LostMoves} report what the catalog has lost, and {@code Ids}
  * keeps lost ids out of use.
  *

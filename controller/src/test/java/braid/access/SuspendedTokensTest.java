@@ -19,7 +19,7 @@ import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
-import braid.recovery.LeftOutFolder;
+import braid.recovery.ReturningNodes;
 import braid.shard.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -27,7 +27,6 @@ import braid.testing.World;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -177,7 +176,7 @@ final class SuspendedTokensTest {
 
     @ParameterizedTest
     @CsvSource({"leaver, 0", "leaver, 11", "first, 0", "first, 11"})
-    void nodesThatTookARevocationBesideARecoveryStopHoweverLongAgo(String token, int minutes) throws IOException {
+    void nodesThatTookARevocationBesideARecoverySaveItHoweverLongAgo(String token, int minutes) throws IOException {
         kill(0);
         world.runFor(Duration.ofSeconds(11));
         kill(1, 2);
@@ -189,20 +188,17 @@ final class SuspendedTokensTest {
         world.runFor(Duration.ofSeconds(5));
         world.await(connect(stayer).tokens().revoke(token));
         world.runFor(Duration.ofMinutes(minutes));
-        List<Throwable> stops = new ArrayList<>();
-        IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
 
         start(0);
         world.runFor(Duration.ofSeconds(10));
 
-        assertThat(stops).hasSize(2).allSatisfy(why -> assertThat(why).hasMessageContaining("changes of the catalog"));
-        host(1).restart();
-        assertThat(new LeftOutFolder(host(1).disk(), shard -> true).missingRecords())
-                .containsExactly("revocation of token " + token);
+        for (int node : List.of(1, 2)) {
+            assertThat(ReturningNodes.salvage(host(node).disk()).records()).containsExactly("revocation of token " + token);
+        }
     }
 
     @Test
-    void norDoesARecoveryOfTheCatalogFromThoseNodesServeTheToken() throws IOException {
+    void aRecoveryOfTheCatalogFromNodesThatTookARevocationDoesNotServeTheToken() throws IOException {
         kill(0);
         world.runFor(Duration.ofSeconds(11));
         kill(1, 2);
@@ -215,22 +211,13 @@ final class SuspendedTokensTest {
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
         world.await(connect(first).tokens().revoke("leaver"));
-        List<Throwable> stops = new ArrayList<>();
-        IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
         start(0);
-        world.runUntil(() -> stops.size() == 2);
-        kill(0);
-        start(1, 2);
-        world.runFor(Duration.ofSeconds(5));
-        assertThatThrownBy(this::recoverCatalog).hasMessageContaining("revocation of token leaver");
-        for (int node : List.of(1, 2)) {
-            host(node).restart();
-            host(node).disk().create("accept-recovery").close();
-        }
+        world.runUntil(() -> IntStream.of(1, 2).noneMatch(node -> host(node).disk().list("lost.catalog").isEmpty()));
+        kill(0, 1, 2);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
 
-        world.await(ForcedRecovery.ofShard(connect(first).admin(), Catalog.SHARD));
+        recoverCatalog();
 
         assertThat(outcomeFor(leaver)).contains("suspended");
     }

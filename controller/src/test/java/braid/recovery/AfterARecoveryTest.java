@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Admin;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.protocol.MonitorProtocol.Ailment;
@@ -36,7 +35,7 @@ class AfterARecoveryTest {
         cluster.start(4);
         cluster.runFor(10_000);
         cluster.start(1);
-        StoppedNodes.await(cluster, 1);
+        ReturningNodes.await(cluster, 1);
 
         assertThat(cluster.refusal(admin.remove(1)))
                 .matches(refusal -> refusal.code() == ErrorCode.CONFLICT)

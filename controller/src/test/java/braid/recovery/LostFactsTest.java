@@ -13,7 +13,6 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -303,7 +302,7 @@ class LostFactsTest {
         cluster.kill(1, 2, 3, 4, 5);
         recoverOnNodeZero();
         IntStream.rangeClosed(1, 5).forEach(cluster::start);
-        StoppedNodes.giveUp(cluster, leftOut);
+        ReturningNodes.await(cluster, leftOut);
         cluster.awaitReady();
     }
 

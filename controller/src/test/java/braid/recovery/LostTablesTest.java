@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -15,6 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,17 +90,13 @@ class LostTablesTest {
     }
 
     @Test
-    void aLostTableIsSalvagedWholeThoughAnotherHasItsNameNow() {
+    void aLostTableIsSalvagedWholeThoughAnotherHasItsNameNow() throws IOException {
         TestCluster cluster = TestCluster.of(5);
         cluster.runFor(1_000);
         cluster.kill(2);
         cluster.await(cluster.admin.createTable("orders", 48));
-        cluster.write("orders", "lost", 200);
+        List<String> lost = cluster.write("orders", "lost", 200);
         cluster.runFor(1_000);
-        long onItsDisk = cluster.node(0).shards().all().stream()
-                .mapToLong(shard -> cluster.await(
-                        shard.logs().countThrough(PartitionSet.ALL, shard.logs().lastStamp())))
-                .sum();
         cluster.kill(0);
         cluster.runFor(13_000);
         cluster.kill(1, 3, 4);
@@ -113,20 +110,24 @@ class LostTablesTest {
         cluster.await(client.admin().createTable("orders", 48));
         IntStream.range(0, 100).forEach(i -> cluster.await(client.writer().put("orders", "new" + i, "v")));
 
-        // It catches up on the shards that were not recovered, before it compares the others and stops.
-        cluster.world.network().intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof LeftOutProtocol.ReadTermIds)) {
-                forward.accept(envelope, 0);
-            }
-        });
+        // It catches up on the shards that were not recovered, before it compares the others.
+        ReturningNodes.preventComparisons(cluster);
         cluster.start(0);
         cluster.runFor(5_000);
         cluster.world.network().intercept(null);
-        StoppedNodes.await(cluster, 0);
+        ReturningNodes.await(cluster, 0);
 
-        assertThat(StoppedNodes.salvage(cluster, 0).keys().get("orders"))
-                .hasSize((int) onItsDisk)
-                .allMatch(key -> key.startsWith("lost"));
+        List<String> saved = ReturningNodes.salvage(cluster, 0).keys().get("orders");
+        Set<String> found = new TreeSet<>(saved);
+        for (int node : List.of(0, 3, 4)) {
+            cluster.kill(node);
+            var inReplicas = ReturningNodes.read(ReplicaChanges.allOn(cluster.host(node).disk()));
+            found.addAll(inReplicas.keys().getOrDefault("#1", List.of()));
+            found.addAll(ReturningNodes.salvage(cluster, node).keys().getOrDefault("#1", List.of()));
+        }
+
+        assertThat(saved).isNotEmpty();
+        assertThat(found).containsExactlyInAnyOrderElementsOf(lost);
     }
 
     private static Feed loseATableAndItsFeed(TestCluster cluster) {
@@ -148,10 +149,7 @@ class LostTablesTest {
 
     private static long salvagedAfterHalfAMinute(TestCluster cluster) throws IOException {
         cluster.runFor(30_000);
-        return new LeftOutFolder(cluster.host(3).disk(), shard -> true)
-                .count().stream()
-                        .mapToLong(shard -> shard.tables().getOrDefault("#2", 0L))
-                        .sum();
+        return ReturningNodes.read(ReplicaChanges.allOn(cluster.host(3).disk())).keys().getOrDefault("#2", List.of()).size();
     }
 
     /** Returns a client that has looked up a table since the backup to which the cluster has gone back. */

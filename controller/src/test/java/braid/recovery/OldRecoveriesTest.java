@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.protocol.AdminProtocol.ClusterStatus;
-import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -46,7 +45,7 @@ class OldRecoveriesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 10_000})
-    void alsoIfItStartsFirst(int millisEarlier) throws IOException {
+    void theSurvivorOfAnEarlierRecoveryStopsThoughItStartsFirst(int millisEarlier) throws IOException {
         load("twice", 3);
 
         start(1);
@@ -74,7 +73,7 @@ class OldRecoveriesTest {
 
     /** It then takes the cluster's catalog, and only its shards are of another history. */
     @Test
-    void alsoIfTheCatalogHasBeenRecoveredSince() throws IOException {
+    void theSurvivorOfAnEarlierRecoverySavesItsChangesIfTheCatalogHasBeenRecoveredSince() throws IOException {
         load("twice", 3);
         start(0, 2);
         cluster.write("orders", "upgraded", 100);
@@ -85,37 +84,28 @@ class OldRecoveriesTest {
         start(2);
         cluster.runFor(10_000);
 
-        for (int round = 0; round < 2; round++) {
-            cluster.refusals.clear();
-            start(1);
-            cluster.runFor(10_000);
-            assertStopped(1);
-        }
+        start(1);
 
+        assertSavedOn(List.of("abandoned0"), 1);
         assertSecondRecoveryHolds(300);
     }
 
     @Test
-    void givenUpNodesKeepWhatTheyTookBeforeTheyHeardOfTheRecovery() throws IOException {
+    void givenUpNodesSaveWhatTheyTookBeforeTheyHeardOfTheRecovery() throws IOException {
         load("once", 3);
         start(1, 2);
         cluster.runFor(2_000);
         List<String> later = writeThrough(1);
 
         start(0);
-        for (int round = 0; round < 2; round++) {
-            cluster.runFor(10_000);
-            assertStopped(1, 2);
-            cluster.refusals.clear();
-            start(1, 2);
-        }
 
-        goBackTo(List.of(1, 2), List.of(0));
-        assertThat(cluster.readAll("orders")).containsAll(later);
+        assertSavedOn(later, 1, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(cluster.readAll("orders")).hasSize(200).contains("recovered0");
     }
 
     @Test
-    void soDoesAReplicaSetWhoseShardsAreNowElsewhere() throws IOException {
+    void aReplicaSetWhoseShardsAreNowElsewhereLosesNoWrite() throws IOException {
         load("founders", 6);
         start(0, 1, 2);
         cluster.runFor(8_000);
@@ -124,64 +114,11 @@ class OldRecoveriesTest {
 
         start(3, 4, 5);
         cluster.runFor(20_000);
-        assertStopped(0, 1, 2);
 
-        goBackTo(List.of(0, 1, 2), List.of(3, 4, 5));
-        assertThat(cluster.readAll("orders")).containsAll(later);
-    }
-
-    @Test
-    void givenUpNodesFollowTheRecoveryAtAnOperatorsWord() throws IOException {
-        load("once", 3);
-        start(1, 2);
-        cluster.runFor(2_000);
-        writeThrough(1);
-
-        start(0);
-        StoppedNodes.giveUp(cluster, 1, 2);
-        cluster.runFor(10_000);
-        cluster.awaitStatus(ClusterStatus::healthy);
-
-        assertThat(cluster.refusals).isEmpty();
-        assertThat(cluster.readAll("orders")).hasSize(200).contains("recovered0");
-    }
-
-    /** The operator recovers only the catalog, as if a message had named no more. */
-    @Test
-    void aWordThatIsGivenToGoBackDeletesNoOtherShard() throws IOException {
-        load("once", 3);
-        start(1, 2);
-        cluster.runFor(2_000);
-        List<String> later = writeThrough(1);
-        start(0);
-        cluster.runFor(10_000);
-        cluster.kill(0);
-        cluster.refusals.clear();
-        for (int node : List.of(1, 2)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "go-back", Bytes.EMPTY);
-        }
-        start(1, 2);
-        cluster.runFor(4_000);
-        cluster.await(ForcedRecovery.ofShard(cluster.connect(1).admin(), Catalog.SHARD));
-
-        start(0);
-        cluster.runFor(20_000);
-
-        assertStopped(1, 2);
-        cluster.kill(0);
-        cluster.refusals.clear();
-        for (int node : List.of(1, 2)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "go-back", Bytes.EMPTY);
-        }
-        start(1, 2);
-        cluster.runFor(4_000);
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(1).admin()));
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-        assertThat(cluster.readAll("orders")).containsAll(later);
+        ReturningNodes.await(cluster, 0, 1, 2);
+        List<String> found = new ArrayList<>(cluster.readAll("orders"));
+        found.addAll(savedOn(0));
+        assertThat(found).containsAll(later);
     }
 
     private void load(String story, int nodes) throws IOException {
@@ -196,18 +133,13 @@ class OldRecoveriesTest {
         return keys;
     }
 
-    /** The manual's way. */
-    private void goBackTo(List<Integer> kept, List<Integer> emptied) throws IOException {
-        emptied.forEach(cluster::wipe);
-        for (int node : kept) {
-            cluster.kill(node);
-            cluster.host(node).restart();
-            cluster.host(node).disk().delete("catalog");
-            cluster.nameRestore("back", node);
-            cluster.start(node);
-        }
-        emptied.forEach(cluster::start);
-        cluster.awaitStatus(ClusterStatus::healthy);
+    private void assertSavedOn(List<String> keys, int... nodes) {
+        ReturningNodes.await(cluster, nodes);
+        IntStream.of(nodes).forEach(node -> assertThat(savedOn(node)).containsAll(keys));
+    }
+
+    private List<String> savedOn(int node) {
+        return ReturningNodes.salvage(cluster, node).keys().values().stream().flatMap(List::stream).toList();
     }
 
     private void start(int... nodes) {

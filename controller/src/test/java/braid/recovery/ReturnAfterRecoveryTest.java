@@ -92,13 +92,6 @@ class ReturnAfterRecoveryTest {
         start(5);
         start(3);
 
-        for (int node = 0; node < 3; node++) { // The old catalog had come further.
-            if (cluster.refusals.containsKey("db" + node)) {
-                cluster.host(node).restart();
-                cluster.writeFile(node, Consent.FILE, Bytes.EMPTY);
-                start(node);
-            }
-        }
         cluster.awaitStatus(ClusterStatus::healthy);
     }
 

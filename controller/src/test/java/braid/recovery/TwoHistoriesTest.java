@@ -6,19 +6,19 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.testing.SimDisk;
 import braid.wire.Bytes;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,33 +33,40 @@ class TwoHistoriesTest {
         recoverTwice(Duration.ZERO);
 
         cluster.start(2);
-        StoppedNodes.await(cluster, 2);
+        ReturningNodes.await(cluster, 2);
         assertThat(salvagedOrders(2)).containsExactlyInAnyOrderElementsOf(keys("given-up"));
-        StoppedNodes.giveUp(cluster, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3);
     }
 
     @Test
-    void aClockThatWasAheadMakesNoSoundReplicasDeleteTheirData() throws IOException {
+    void soundReplicasSaveTheirChangesIfAClockThatWasAheadOverrulesThem() {
         recoverTwice(Duration.ofDays(3));
 
         cluster.start(2);
-        cluster.world.runUntil(() -> !cluster.refusals.isEmpty());
-        cluster.runFor(10_000);
-        assertThat(cluster.refusals.values())
-                .allSatisfy(why -> assertThat(why).hasMessageContaining("this node's is kept"));
 
-        // The manual's way back.
+        assertSavedOn(keys("new"), 0, 1, 3);
+    }
+
+    @Test
+    void copiesFromBeforeTheMeetingAreTheWayBack() {
+        recoverTwice(Duration.ofDays(3));
+        cluster.kill(0, 1, 3);
+        List<SimDisk.Image> copies = Stream.of(0, 1, 2, 3)
+                .map(node -> cluster.host(node).disk().copy())
+                .toList();
+        start(0, 1, 3, 2);
+        ReturningNodes.await(cluster, 0, 1, 3);
+
         cluster.kill(0, 1, 2, 3);
         cluster.wipe(2);
         for (int node : List.of(0, 1, 3)) {
-            cluster.host(node).restart();
-            cluster.host(node).disk().delete("catalog");
+            cluster.host(node).disk().copyIn(copies.get(node));
             cluster.nameRestore("back", node);
         }
         start(0, 1, 3, 2);
+
         cluster.awaitStatus(ClusterStatus::healthy);
         assertEveryNodeFollows(0, 1, 2, 3);
     }
@@ -70,7 +77,6 @@ class TwoHistoriesTest {
 
         start(0, 1, 2);
         assertLostKeysAreOn(0, 1, 2);
-        StoppedNodes.giveUp(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
@@ -90,7 +96,7 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void orStopsIfItWasRemoved() {
+    void aReplicaSetThatWasRemovedMeanwhileStops() {
         recoverWithoutTheFounders();
         IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));
 
@@ -103,7 +109,7 @@ class TwoHistoriesTest {
 
     /** Their catalog has not been recovered, so it yields to the other, whichever recovery is the later. */
     @Test
-    void nodesThatTookWritesAfterTheyWereGivenUpStopAndKeepThem() throws IOException {
+    void nodesThatTookWritesAfterTheyWereGivenUpSaveThem() {
         recoverWithoutTheFounders();
         cluster.runFor(4_000);
         cluster.kill(3, 4, 5);
@@ -114,25 +120,17 @@ class TwoHistoriesTest {
         cluster.runFor(4_000);
 
         start(3, 4, 5);
-        cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db0", "db1", "db2");
-        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("[3, 4, 5]"));
-
-        // The manual's way back.
-        cluster.kill(0, 1, 2, 3, 4, 5);
-        for (int node : List.of(0, 1, 2)) {
-            cluster.wipe(node + 3);
-            cluster.host(node).restart();
-            cluster.host(node).disk().delete("catalog");
-            cluster.nameRestore("back", node);
-        }
-        start(0, 1, 2, 3, 4, 5);
+        ReturningNodes.await(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
-        assertThat(cluster.readAll("orders")).containsAll(later);
+
+        List<String> found = new ArrayList<>(cluster.readAll("orders"));
+        found.addAll(salvagedOrders(0));
+        found.addAll(salvagedOrders(3));
+        assertThat(found).containsAll(later).containsAll(kept);
     }
 
     @Test
-    void alsoIfTheOthersClocksHaveGoneBackInBetween() {
+    void givenUpNodesSaveTheirWritesThoughTheOthersClocksWentBackInBetween() {
         begin(6);
         var table = cluster.copy(0).feed("orders").tables().get(0);
         List<Integer> theirs = cluster.node(3).shards().replicas().shards();
@@ -155,13 +153,13 @@ class TwoHistoriesTest {
         cluster.await(cluster.connect(3).writer().put("orders", key, "v"));
 
         start(0, 1, 2);
-        cluster.runFor(20_000);
 
-        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
+        ReturningNodes.await(cluster, 3, 4, 5);
+        IntStream.of(3, 4, 5).forEach(node -> assertThat(salvagedOrders(node)).contains(key));
     }
 
     @Test
-    void aCatalogThatMadeATableAfterItWasGivenUpIsKept() throws IOException {
+    void aCatalogThatMadeATableAfterItWasGivenUpIsSaved() {
         begin(3);
         cluster.kill(1);
         cluster.runFor(11_000);
@@ -177,24 +175,13 @@ class TwoHistoriesTest {
         cluster.await(cluster.connect(0).writer().put("payroll", "salary", "v"));
 
         cluster.start(1);
-        cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db0", "db2");
 
-        // The manual's way back.
-        cluster.kill(0, 1, 2);
-        cluster.wipe(1);
-        for (int node : List.of(0, 2)) {
-            cluster.host(node).restart();
-            cluster.host(node).disk().delete("catalog");
-            cluster.nameRestore("back", node);
-        }
-        start(0, 2, 1);
-        cluster.awaitStatus(ClusterStatus::healthy);
-        assertThat(cluster.readAll("payroll")).containsExactly("salary");
+        assertPayrollIsSavedOn(0, 2);
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("lost these tables: #2"));
     }
 
     @Test
-    void alsoIfTheTableIsItsLastEntryAndSoIsNotAppliedAtAStart() {
+    void aTableIsSavedThoughItIsTheCatalogsLastEntryAndSoIsNotAppliedAtAStart() {
         begin(3);
         cluster.kill(1);
         cluster.runFor(11_000);
@@ -212,13 +199,12 @@ class TwoHistoriesTest {
         cluster.start(1);
         cluster.runFor(3_000);
         start(0, 2);
-        cluster.runFor(20_000);
 
-        assertThat(cluster.refusals).containsOnlyKeys("db0", "db2");
+        assertPayrollIsSavedOn(0, 2);
     }
 
     @Test
-    void alsoIfTheTableIsFromBeforeTheRecoveryAndTheStampsLeadTheClocks() {
+    void aTableFromBeforeTheRecoveryIsSavedThoughTheStampsLeadTheClocks() {
         begin(3);
         for (Duration offset : List.of(Duration.ofHours(1), Duration.ZERO)) {
             IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(offset));
@@ -238,16 +224,16 @@ class TwoHistoriesTest {
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
-        StoppedNodes.await(cluster, 1, 2);
+        ReturningNodes.await(cluster, 1, 2);
 
-        assertThat(StoppedNodes.salvage(cluster, 1).records())
+        assertThat(ReturningNodes.salvage(cluster, 1).records())
                 .map(line -> line.replaceAll(" [(].*", ""))
                 .containsExactly("table lost", "table also-lost");
     }
 
     /** They have no replica of the catalog or of the other shards, so no folder may be emptied. */
     @Test
-    void aRecoveryFromTheirLogsKeepsTheirShardsAndTheOthers() {
+    void aRecoveryFromLogsThatAreStillSetAsideKeepsTheirShardsAndTheOthers() {
         begin(6);
         List<Integer> theirs = cluster.node(3).shards().replicas().shards();
         var table = cluster.copy(0).feed("orders").tables().get(0);
@@ -265,30 +251,23 @@ class TwoHistoriesTest {
             cluster.await(writer.put("orders", key, "v"));
             kept.add(key);
         });
+        ReturningNodes.preventComparisons(cluster);
         start(0, 1, 2);
         cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
-        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("[0, 1, 2]"));
-        cluster.refusals.clear();
-
-        // While the other history is still up, they only stop again.
-        start(3, 4, 5);
-        cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
-        cluster.refusals.clear();
 
         cluster.kill(0, 1, 2);
+        cluster.kill(3, 4, 5);
+        cluster.world.network().intercept(null);
         start(3, 4, 5);
         cluster.runFor(4_000);
         Admin admin = cluster.connect(3).admin();
         cluster.await(ForcedRecovery.ofShard(admin, Catalog.SHARD));
         theirs.forEach(shard -> cluster.await(ForcedRecovery.ofShard(admin, shard)));
         start(0, 1, 2);
-        StoppedNodes.await(cluster, 0, 1, 2);
+        ReturningNodes.await(cluster, 0, 1, 2);
         assertThat(salvagedOrders(0))
                 .containsExactlyInAnyOrderElementsOf(
                         keys("new").stream().filter(isTheirs).toList());
-        StoppedNodes.giveUp(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
@@ -302,7 +281,7 @@ class TwoHistoriesTest {
 
     /** A start does not apply the last entry of a log, since only a later one would say that it is committed. */
     @Test
-    void theyKeepThemAtEveryStartThoughNoEntryFollows() {
+    void aChangeIsSavedThoughNoEntryFollowsIt() {
         begin(3);
         cluster.kill(0);
         cluster.runFor(11_000);
@@ -318,22 +297,14 @@ class TwoHistoriesTest {
         cluster.kill(1, 2);
         cluster.start(0);
 
-        for (int round = 0; round < 2; round++) {
-            cluster.refusals.clear();
-            for (int node : List.of(1, 2)) {
-                cluster.host(node).restart();
-                cluster.start(node);
-                cluster.runFor(8_000);
-            }
-            assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
-            assertThat(cluster.refusals.values())
-                    .allSatisfy(why -> assertThat(why).hasMessageContaining("this node's is kept"));
-        }
+        start(1, 2);
+
+        assertSavedOn(List.of("later"), 1, 2);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theyKeepThemThoughTheirClocksAreBehindAndOnceTheseAreSetRight(boolean survivorIsAhead) {
+    void givenUpNodesSaveTheirWritesThoughTheirClocksAreBehind(boolean survivorIsAhead) {
         begin(3);
         cluster.kill(0);
         cluster.runFor(11_000);
@@ -352,30 +323,16 @@ class TwoHistoriesTest {
         cluster.await(cluster.connect(1).writer().put("orders", "later", "v"));
 
         cluster.start(0);
-        cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertSavedOn(List.of("later"), 1, 2);
 
-        cluster.refusals.clear();
         IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ZERO));
-        List.of(1, 2).forEach(node -> cluster.host(node).restart());
-        cluster.writeFile(2, "left-out", Bytes.utf8("damaged"));
-        start(1, 2);
-        cluster.runFor(20_000);
-        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
-
-        cluster.refusals.clear();
-        for (int node : List.of(1, 2)) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
-            cluster.start(node);
-        }
         cluster.awaitStatus(ClusterStatus::healthy);
         assertEveryNodeFollows(0, 1, 2);
     }
 
-    /** A disk that is full at the meeting leaves an empty file, and a catalog that knows of no recovery. */
+    /** Release 0.6.1 left this file when it stopped for a consent, and the operator made the other. */
     @Test
-    void alsoIfTheirDisksHadNoRoomAtAnEarlierMeeting() {
+    void anEarlierReleasesConsentDeletesNothing() {
         begin(3);
         cluster.kill(0);
         cluster.runFor(11_000);
@@ -394,13 +351,13 @@ class TwoHistoriesTest {
             cluster.host(node).setClockOffset(Duration.ZERO);
             cluster.host(node).restart();
             cluster.writeFile(node, "left-out", Bytes.EMPTY);
+            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
             cluster.start(node);
         }
         cluster.runFor(5_000);
         cluster.start(0);
-        cluster.runFor(20_000);
 
-        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        assertSavedOn(List.of("later"), 1, 2);
     }
 
     @ParameterizedTest
@@ -417,15 +374,14 @@ class TwoHistoriesTest {
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         start(1, 2);
-        StoppedNodes.await(cluster, 1, 2);
+        ReturningNodes.await(cluster, 1, 2);
 
         assertThat(salvagedOrders(1)).containsExactlyInAnyOrderElementsOf(lost);
-        StoppedNodes.giveUp(cluster, 1, 2);
         assertEveryNodeFollows(0, 1, 2);
     }
 
     @Test
-    void aSlowClockStopsNoNodeWhoseChangesTheClusterHas() {
+    void aSlowClockMakesNoNodeSaveChangesThatTheClusterHas() {
         begin(3);
         cluster.kill(1, 2);
         cluster.runFor(5_000);
@@ -435,7 +391,7 @@ class TwoHistoriesTest {
         start(1, 2);
         cluster.runFor(20_000);
 
-        assertThat(cluster.refusals).isEmpty();
+        IntStream.of(1, 2).forEach(node -> assertThat(ReturningNodes.filesOn(cluster, node)).isEmpty());
         assertEveryNodeFollows(0, 1, 2);
     }
 
@@ -454,7 +410,6 @@ class TwoHistoriesTest {
         cluster.runFor(3_000);
         kept.retainAll(cluster.readAll("orders"));
         assertLostKeysAreOn(0, 1, 2);
-        StoppedNodes.giveUp(cluster, 0, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
         assertThat(kept).hasSizeBetween(1, 99);
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
@@ -487,21 +442,15 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void replicasThatNoRecoveryKnewOfAreKeptUntilAnOperatorGivesThemUp() {
-        recoverCatalogThatMissedAMove();
+    void replicasThatNoRecoveryKnewOfAreSaved() {
+        List<String> moved = recoverCatalogThatMissedAMove();
         cluster.await(ForcedRecovery.ofAll(cluster.admin));
 
         cluster.start(6);
-        cluster.world.runUntil(() -> cluster.refusals.containsKey("db6"));
-        assertThat(cluster.refusals.get("db6")).hasMessageContaining("accept-recovery");
-        assertThat(cluster.node(6).shards().replicas().statuses()).anyMatch(replica -> replica.lastIndex() > 0);
 
-        cluster.refusals.clear();
-        cluster.host(6).restart();
-        cluster.writeFile(6, "accept-recovery", Bytes.EMPTY);
-        cluster.start(6);
-        cluster.runFor(10_000);
-        assertThat(cluster.refusals).isEmpty();
+        ReturningNodes.await(cluster, 6);
+        // No change is in both histories, and this node has no catalog, so nothing proves the table's name.
+        assertThat(ReturningNodes.salvage(cluster, 6).keys().get("#1")).containsAll(moved);
     }
 
     @Test
@@ -517,10 +466,11 @@ class TwoHistoriesTest {
         cluster.runFor(3_000);
         cluster.await(ForcedRecovery.ofAll(cluster.admin));
         cluster.await(cluster.admin.createTable("newsletter", 48));
+        ReturningNodes.preventComparisons(cluster);
         cluster.start(2);
-        cluster.world.runUntil(() -> cluster.refusals.containsKey("db2"));
+        cluster.runFor(5_000);
 
-        cluster.kill(1);
+        cluster.kill(1, 2);
         cluster.start(2);
         cluster.runFor(3_000);
 
@@ -562,7 +512,7 @@ class TwoHistoriesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void alsoIfTheWorseSurvivorHasRestartedSince(boolean byPowerCut) {
+    void aCommandKeepsWhatThePreviewPromisedThoughTheWorseSurvivorHasRestarted(boolean byPowerCut) {
         begin(3);
         cluster.kill(2);
         kept.addAll(cluster.write("orders", "second", 100));
@@ -778,16 +728,23 @@ class TwoHistoriesTest {
     }
 
     private void assertLostKeysAreOn(int... nodes) {
-        StoppedNodes.await(cluster, nodes);
-        List<String> lost =
-                keys("first").stream().filter(key -> !kept.contains(key)).toList();
-        IntStream.of(nodes)
-                .forEach(node ->
-                        assertThat(salvagedOrders(node)).isNotEmpty().containsExactlyInAnyOrderElementsOf(lost));
+        List<String> lost = keys("first").stream().filter(key -> !kept.contains(key)).toList();
+        assertSavedOn(lost, nodes);
+    }
+
+    /** Waits until these nodes have rejoined. Each must have saved just these keys of the table {@code orders}. */
+    private void assertSavedOn(List<String> keys, int... nodes) {
+        ReturningNodes.await(cluster, nodes);
+        IntStream.of(nodes).forEach(node -> assertThat(salvagedOrders(node)).containsExactlyInAnyOrderElementsOf(keys));
+    }
+
+    private void assertPayrollIsSavedOn(int... nodes) {
+        ReturningNodes.await(cluster, nodes);
+        IntStream.of(nodes).forEach(node -> assertThat(ReturningNodes.salvage(cluster, node).records()).singleElement().asString().startsWith("table payroll (#2)"));
     }
 
     private List<String> salvagedOrders(int node) {
-        return StoppedNodes.salvage(cluster, node).keys().getOrDefault("orders", List.of());
+        return ReturningNodes.salvage(cluster, node).keys().getOrDefault("orders", List.of());
     }
 
     private static List<String> keys(String prefix) {

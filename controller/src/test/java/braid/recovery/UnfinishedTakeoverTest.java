@@ -3,7 +3,6 @@ package braid.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
 import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -63,7 +62,7 @@ class UnfinishedTakeoverTest {
         assertThat(write).isNotDone();
 
         cluster.start(5);
-        StoppedNodes.giveUp(cluster, 3, 4);
+        ReturningNodes.await(cluster, 3, 4);
         cluster.await(write);
         cluster.awaitStatus(ClusterStatus::healthy);
 

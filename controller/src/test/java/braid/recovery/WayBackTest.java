@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Node 2 was recovered alone, and nodes 0 and 1 went on beside it. The operator then turns to their history. */
+/** Node 2 was recovered alone, and nodes 0 and 1 went on beside it. Their replicas are set aside, and node 2 is lost before they are compared. */
 class WayBackTest {
     private TestCluster cluster;
 
@@ -36,46 +36,18 @@ class WayBackTest {
     }
 
     @Test
-    void aRecoveryOfTheCatalogDeletesNoTableOfTheirs() throws IOException {
+    void aRecoveryOfTheCatalogFirstSavesWhatOnlyTheirsHas() throws IOException {
         fork(this::makeTable);
-
+        ReturningNodes.deleteFiles(cluster, 0, 1);
+        cluster.host(0).disk().syncFolder();
+        cluster.host(1).disk().syncFolder();
         restart(0, 1);
 
-        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
-                .hasMessageContainingAll("payments", "Two histories");
-
-        goBackWholly();
-        assertThat(cluster.readAll("payments")).containsExactly("paid");
-    }
-
-    @Test
-    void unlessTheOperatorGivesItUp() {
-        fork(this::makeTable);
-        leaveFile("accept-recovery", 0, 1);
-        restart(0, 1);
-
-        cluster.await(ForcedRecovery.ofAll(admin(0)));
+        var steps = cluster.await(ForcedRecovery.ofAll(admin(0)));
 
         assertThat(cluster.readAll("orders")).hasSize(101);
-    }
-
-    /** Without the file of comparisons, the nodes are as if they had been killed just before their stop. */
-    @Test
-    void aConsentThatNoStopOrRefusalHasAskedForGivesUpNoTable() throws IOException {
-        fork(this::makeTable);
-        leaveFile("accept-recovery", 0, 1);
-        cluster.host(0).disk().delete("left-out");
-        cluster.host(1).disk().delete("left-out");
-        restart(0, 1);
-
-        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
-                .hasMessageContaining("payments");
-
-        cluster.kill(0, 1);
-        leaveFile("accept-recovery", 0, 1);
-        restart(0, 1);
-        cluster.await(ForcedRecovery.ofAll(admin(0)));
-        assertThat(cluster.readAll("orders")).hasSize(101);
+        int survivor = steps.get(0).survivor();
+        assertThat(ReturningNodes.salvage(cluster, survivor).records()).anyMatch(line -> line.contains("payments"));
     }
 
     @Test
@@ -94,9 +66,9 @@ class WayBackTest {
         cluster.loadDisks("0.4.0-recovered-with-table");
         restart(1, 2);
         cluster.await(cluster.connect(1).writer().put("orders", "late", "v"));
+        ReturningNodes.preventComparisons(cluster);
         restart(0);
-        cluster.world.runUntil(() -> cluster.refusals.size() == 2);
-        cluster.kill(0);
+        cluster.kill(0, 1, 2);
 
         restart(1, 2);
 
@@ -106,25 +78,14 @@ class WayBackTest {
     }
 
     @Test
-    void aLongerRetentionThatOnlyTheyHaveStopsThemToo() {
+    void aRecoveryOfTheCatalogSavesALongerRetentionThatOnlyTheyHaveAndThenTrimsNothing() {
         fork(() -> cluster.await(
                 admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
-
-        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("the catalog"));
-    }
-
-    @Test
-    void aRecoveryOfTheCatalogLosesThatRetentionOnlyByConsentAndThenTrimsNothing() {
-        fork(() -> cluster.await(
-                admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
-        restart(0, 1);
-        assertThat(cluster.refusal(ForcedRecovery.ofShard(admin(0), Catalog.SHARD)))
-                .hasMessageContaining("setting retention = 30d");
-        leaveFile("accept-recovery", 0, 1);
         restart(0, 1);
 
         cluster.await(ForcedRecovery.ofShard(admin(0), Catalog.SHARD));
 
+        assertThat(ReturningNodes.salvage(cluster, 0).records()).containsExactly("setting retention = 30d");
         assertThat(cluster.await(cluster.connect(0).call(new Diagnose())).findings())
                 .anyMatch(
                         finding -> finding.cause().contains("may have undone a longer retention, so it trims nothing"));
@@ -166,7 +127,7 @@ class WayBackTest {
         assertThat(cluster.copy(0).recoveries()).singleElement().matches(Catalog.Recovery::isRestore);
     }
 
-    /** Ends with all nodes down, after 0 and 1 have stopped for the other history. */
+    /** Ends with all nodes down, after 0 and 1 have heard of the other history. */
     private void fork(Runnable theirs) {
         cluster = TestCluster.of(3);
         cluster.await(cluster.admin.createTable("orders", 48));
@@ -180,9 +141,10 @@ class WayBackTest {
         cluster.kill(2);
         restart(0, 1);
         theirs.run();
+        ReturningNodes.preventComparisons(cluster);
         restart(2);
-        assertThat(cluster.refusals).containsOnlyKeys("db0", "db1");
-        cluster.kill(2);
+        cluster.kill(0, 1, 2);
+        cluster.world.network().intercept(null);
     }
 
     private void makeTable() {
@@ -195,7 +157,6 @@ class WayBackTest {
         cluster.await(cluster.connect(0).writer().put("orders", "late", "v"));
     }
 
-    /** The manual's way. */
     private void goBackWholly() throws IOException {
         cluster.kill(0, 1);
         cluster.wipe(2);
@@ -207,13 +168,6 @@ class WayBackTest {
         restart(0, 1);
         restart(2);
         cluster.awaitStatus(ClusterStatus::healthy);
-    }
-
-    private void leaveFile(String name, int... nodes) {
-        for (int node : nodes) {
-            cluster.host(node).restart();
-            cluster.writeFile(node, name, Bytes.EMPTY);
-        }
     }
 
     private void restart(int... nodes) {

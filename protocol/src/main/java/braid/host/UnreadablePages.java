@@ -34,9 +34,23 @@ public final class UnreadablePages {
      * @param scratch a name for the copy until it is whole
      */
     public static boolean replace(Disk disk, String name, String scratch) throws IOException {
+        try {
+            boolean whole = copy(disk, name, scratch);
+            if (!whole) {
+                disk.rename(scratch, name);
+                disk.syncFolder();
+            }
+            return !whole;
+        } finally {
+            disk.delete(scratch);
+        }
+    }
+
+    /** Copies a file and syncs the copy, with zeros for what cannot be read. Returns whether all could. */
+    public static boolean copy(Disk disk, String from, String to) throws IOException {
         boolean whole = true;
-        try (Disk.File damaged = disk.open(name);
-                Disk.File copy = disk.create(scratch)) {
+        try (Disk.File damaged = disk.open(from);
+                Disk.File copy = disk.create(to)) {
             copy.truncate(0);
             for (long at = 0; at < damaged.size(); at += STEP_BYTES) {
                 byte[] step = new byte[(int) Math.min(STEP_BYTES, damaged.size() - at)];
@@ -44,14 +58,8 @@ public final class UnreadablePages {
                 copy.write(at, Bytes.of(step));
             }
             copy.sync();
-            if (!whole) {
-                disk.rename(scratch, name);
-                disk.syncFolder();
-            }
-        } finally {
-            disk.delete(scratch);
         }
-        return !whole;
+        return whole;
     }
 
     private static boolean readOrClear(Disk.File file, long position, byte[] into, int offset, int length)

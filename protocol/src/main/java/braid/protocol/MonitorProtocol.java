@@ -168,6 +168,6 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HELD_BACK,
         TOKENS_SUSPENDED,
         DISK_HUNG,
-        AWAITS_CONSENT
+        LOST_CHANGES
     }
 }

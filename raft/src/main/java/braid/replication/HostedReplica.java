@@ -334,6 +334,12 @@ final class HostedReplica implements Replica {
     }
 
     @Override
+    public StoredLog wholeLog() {
+        List<Entry> entries = raft.log().after(raft.log().checkpointIndex(), Long.MAX_VALUE);
+        return new StoredLog(shard, term(), raft.log().checkpoint(), List.copyOf(entries));
+    }
+
+    @Override
     public long propose(long stamp, Bytes payload) {
         check(isLeader(), "Only a leader takes proposals", shard);
         check(payload.length() <= MAX_BYTES, "An entry is too large", shard, payload);

@@ -54,6 +54,15 @@ public final class LostCommits {
         return kept.isEmpty() ? onlyCopiesIn(cutOff) : shardsIn(kept, log -> log.lastIndex() > 0);
     }
 
+    /** Returns a checksum of where the logs would end after {@link #giveUp}. Further damage changes it. */
+    public int checksumOfEnds() {
+        Map<Integer, LogRemains> left = kept.isEmpty() ? cutOff : kept;
+        List<String> ends = shardsLeft().stream()
+                .map(shard -> shard + ":" + requireNonNull(left.get(shard)).lastIndex())
+                .toList();
+        return Bytes.utf8(ends.toString()).checksum();
+    }
+
     /** Lets the journal be opened. If no beginning of it is left, the only copies' sound records are written again. Blocks. */
     public void giveUp(Host host) throws IOException {
         Journal.acceptLoss(

@@ -49,6 +49,9 @@ public interface Replica {
     /** Returns the entries that are not applied yet. After a start, they include the last that were committed. */
     List<Entry> unapplied();
 
+    /** Returns the last checkpoint and all entries after it. The result never changes, so another thread may read it. */
+    StoredLog wholeLog();
+
     /**
      * Appends an entry, while {@link #isLeader()}. The proposal took effect if an entry with the returned index and
      * the present term is applied; once leadership is lost, its fate is unknown.

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's log as the journal of a stopped node has it.
+ * A replica's log at one moment, as the journal has it.
  *
  * @param term the highest that the replica has heard of
  * @param entries all that follow the checkpoint, committed or not

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** One shard's history files in the folder of a stopped node. Reading them changes nothing, and blocks. */
+/** One shard's history files as a checkpoint has them. Reading them changes nothing, and blocks. */
 public record StoredHistory(Disk disk, int shard, Manifest manifest) {
     /** Hands over, in stream order, some partitions' retained changes after a stamp. It holds one window at a time. */
     public void read(PartitionSet partitions, long after, Consumer<Piece> use) throws IOException {

@@ -39,7 +39,8 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path folder;
     private final FileStore store;
-    private final FolderLock lock;
+    private final Closeable lock;
+    private final OpenOption[] access;
     private final Set<OpenFile> open = ConcurrentHashMap.newKeySet();
 
     /** Makes the folder if need be, for its owner alone, and locks it, or throws {@code FOLDER_IN_USE}. */
@@ -48,11 +49,24 @@ public final class FileDisk implements Disk, Closeable {
         createDurably(this.folder, ownerOnly(this.folder));
         this.store = Files.getFileStore(folder);
         this.lock = FolderLock.acquire(folder);
+        this.access = new OpenOption[] {READ, WRITE};
+    }
+
+    private FileDisk(Path folder, FileStore store) {
+        this.folder = folder;
+        this.store = store;
+        this.lock = () -> {};
+        this.access = new OpenOption[] {READ};
+    }
+
+    /** Returns a folder in which to read files that never change. It takes no lock, so a node may be running there. */
+    public static Disk readOnly(Path folder) throws IOException {
+        return new FileDisk(folder.toAbsolutePath(), Files.getFileStore(folder));
     }
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(name, READ, WRITE);
+        return new OpenFile(name, access);
     }
 
     @Override

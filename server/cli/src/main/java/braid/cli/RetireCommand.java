@@ -103,11 +103,11 @@ abstract class RetireCommand extends ClientCommand {
         private static final String IF_UP = "Stop it, and delete its data folder.";
         private static final String IF_DOWN =
                 "If it has missed a forced recovery, its data folder may have the only copy of"
-                        + " acknowledged writes: start it once, and run 'braid node salvage FOLDER'. Otherwise delete the folder.";
+                        + " acknowledged writes: start it once, and see 'braid node salvage'. Otherwise delete the folder.";
 
         @Option(
                 names = "--force",
-                description = "Even if it has stopped to keep changes for a salvage, or a restore has forgotten it.")
+                description = "Even if it has files of lost changes, or a restore has forgotten it.")
         boolean force;
 
         @Override

@@ -15,6 +15,7 @@ import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.Stamps;
 import braid.wire.Bytes;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -48,18 +50,14 @@ class SalvageCommandTest {
             shell.run("table", "create", "orders", "--partitions", 4, "--streams", 2)
                     .succeeded();
             shell.run("put", "orders", "kept", "1").succeeded();
-            shell.run("node", "salvage", cluster.dataDir(0)).failedWith(ErrorCode.FOLDER_IN_USE);
+            shell.run("node", "salvage", cluster.dataDir(0), "--all").failedWith(ErrorCode.FOLDER_IN_USE);
             cluster.kill(2);
             cluster.start(2);
             cluster.awaitReady(); // A restarted node is ready only once it has every log.
-            awaitNews(cluster, 2);
             cluster.kill(2);
-            assertThat(shell.run("node", "salvage", cluster.dataDir(2)).succeeded())
-                    .contains("has nothing");
             assertThat(shell.run("node", "salvage", cluster.dataDir(2), "--table", "orders", "--all")
                             .succeeded())
                     .contains("\"key\":\"kept\"");
-            shell.run("node", "salvage", cluster.dataDir(2), "--all").failedWith(ErrorCode.INVALID_ARGUMENT, "--table");
 
             shell.run("table", "create", "clicks", "--partitions", 2, "--partition-by", "producer")
                     .succeeded();
@@ -72,26 +70,21 @@ class SalvageCommandTest {
             var before = tables.stream().map(table -> consume(cluster, table)).toList();
             recoverFromNodeTwo(cluster);
 
-            Path data = cluster.dataDir(0);
-            assertThat(shell.run("node", "salvage", data).succeeded())
+            assertThat(salvage(shell, cluster, 0).succeeded())
                     .contains(
                             "table clicks (#2): 2 partitions by producer, 2 streams",
                             "feed both: tables [orders, clicks]",
                             "setting retention = 30d");
-            shell.run("node", "salvage", data, "--table", "order").failedWith(ErrorCode.NOT_FOUND, "'order'");
-            shell.run("node", "salvage", data, "--shards", 99).failedWith(ErrorCode.INVALID_ARGUMENT, "no shard 99");
+            salvage(shell, cluster, 0, "--table", "order").failedWith(ErrorCode.NOT_FOUND, "'order'");
+            salvage(shell, cluster, 0, "--shards", 99).failedWith(ErrorCode.INVALID_ARGUMENT, "no shard 99");
             shell.run("table", "create", "clicks", "--partitions", 2, "--partition-by", "producer")
                     .succeeded();
             for (String table : tables) {
                 Path file = folder.resolve(table + ".jsonl");
                 Files.writeString(
                         file,
-                        shell.run("node", "salvage", data, "--table", table).succeeded());
+                        salvage(shell, cluster, 0, "--table", table).succeeded());
                 shell.run("put", table, "--file", file).succeeded();
-            }
-            for (int node : List.of(0, 1)) {
-                Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
-                cluster.start(node);
             }
             cluster.awaitReady();
 
@@ -118,7 +111,7 @@ class SalvageCommandTest {
             shell.run("put", "orders", "b", "new").succeeded();
             Path file = Files.writeString(
                     folder.resolve("orders.jsonl"),
-                    shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders")
+                    salvage(shell, cluster, 0, "--table", "orders")
                             .succeeded());
 
             shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "1 salvaged key");
@@ -131,11 +124,10 @@ class SalvageCommandTest {
     }
 
     @Test
-    void foldersThatDifferentRecoveriesLeftOutAreOfDifferentEras(@TempDir Path folder) throws Exception {
+    void theFilesOfTwoRecoveriesShowTheirErasAndArePrintedOneAtATime(@TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
             Shell shell = new Shell(cluster.servers());
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
-            List<String> eras = new ArrayList<>();
             for (String key : List.of("b", "c")) {
                 cluster.kill(2);
                 cluster.start(2);
@@ -143,19 +135,18 @@ class SalvageCommandTest {
                 cluster.kill(2);
                 shell.run("put", "orders", key, "lost").succeeded();
                 recoverFromNodeTwo(cluster);
-                for (int node : List.of(0, 1)) {
-                    String summary =
-                            shell.run("node", "salvage", cluster.dataDir(node)).succeeded();
-                    assertThat(summary).contains("one folder for each era", "SHARD  ERA");
-                    eras.add(summary.substring(summary.indexOf("CHANGES")).split("\\s+", -1)[2]);
-                    Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
-                    cluster.start(node);
-                }
-                cluster.awaitReady();
             }
 
-            assertThat(eras.get(0)).isEqualTo(eras.get(1)).isNotEqualTo(eras.get(2));
-            assertThat(eras.get(2)).isEqualTo(eras.get(3));
+            String summary = salvage(shell, cluster, 0).succeeded();
+            assertThat(summary.lines().filter(line -> line.contains("lost.")).map(row -> row.split(" +", -1)[1]))
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
+            salvage(shell, cluster, 0, "--table", "orders").failedWith(ErrorCode.INVALID_ARGUMENT, "one file");
+            assertThat(lostFiles(cluster, 0))
+                    .map(file -> shell.run("node", "salvage", file, "--table", "orders").succeeded())
+                    .satisfiesExactlyInAnyOrder(
+                            lines -> assertThat(lines).hasLineCount(1).contains("\"key\":\"b\""),
+                            lines -> assertThat(lines).hasLineCount(1).contains("\"key\":\"c\""));
         }
     }
 
@@ -173,13 +164,11 @@ class SalvageCommandTest {
                 recoverFromNodeTwo(cluster);
                 Files.writeString(
                         folder.resolve(round),
-                        shell.run("node", "salvage", cluster.dataDir(0), "--table", "orders")
+                        salvage(shell, cluster, 0, "--table", "orders")
                                 .succeeded());
-                for (int node : List.of(0, 1)) {
-                    Files.createFile(cluster.dataDir(node).resolve("accept-recovery"));
-                    cluster.start(node);
-                }
-                cluster.awaitReady();
+                for (Path file : lostFiles(cluster, 0)) {
+ Files.delete(file);
+ }
             }
 
             shell.run("put", "orders", "--file", folder.resolve("second")).succeeded();
@@ -192,26 +181,30 @@ class SalvageCommandTest {
         }
     }
 
-    /** To the node, a cluster that is down is like one that refuses its certificate: it hears of no recovery. */
+    /** Node 0 has the file of a first recovery, and has not run since a second. Node 1 has no file. */
     @Test
-    void aNodeThatDidNotGetThroughToTheClusterIsNotSaidToHaveNothing(@TempDir Path folder) throws Exception {
+    void noFolderIsSaidToHaveNothingMoreThanItsLostFiles(@TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
             Shell shell = new Shell(cluster.servers());
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
-            shell.run("put", "orders", "a", "kept").succeeded();
+            shell.run("put", "orders", "kept", "v").succeeded();
             cluster.kill(2);
-            cluster.start(2);
-            cluster.awaitReady();
-            List.of(0, 1, 2).forEach(cluster::kill);
-            cluster.start(2);
+            shell.run("put", "orders", "first", "v").succeeded();
+            recoverFromNodeTwo(cluster);
             cluster.kill(2);
+            shell.run("put", "orders", "second", "v").succeeded();
+            forceRecoveryFromNodeTwo(cluster);
+            for (Path file : lostFiles(cluster, 1)) {
+                Files.delete(file);
+            }
 
-            Path data = cluster.dataDir(2);
-            shell.run("node", "salvage", data).failedWith(ErrorCode.CONFLICT, "not known", "--all");
-            shell.run("node", "salvage", data, "--table", "orders").failedWith(ErrorCode.CONFLICT, "not known");
-            assertThat(shell.run("node", "salvage", data, "--table", "orders", "--all")
-                            .succeeded())
-                    .contains("kept");
+            for (Path data : List.of(cluster.dataDir(0), cluster.dataDir(1))) {
+                shell.run("node", "salvage", data).failedWith(ErrorCode.CONFLICT, "not compared", "--all");
+                shell.run("node", "salvage", data, "--table", "orders").failedWith(ErrorCode.CONFLICT, "not compared");
+                assertThat(shell.run("node", "salvage", data, "--table", "orders", "--all")
+                                .succeeded())
+                        .contains("kept", "second");
+            }
         }
     }
 
@@ -243,18 +236,33 @@ class SalvageCommandTest {
         assertThat(folder).isEmptyDirectory();
     }
 
-    private static void recoverFromNodeTwo(LocalCluster cluster) throws Exception {
+    /** The others then return, save what was lost, and rejoin. */
+    private static void recoverFromNodeTwo(LocalCluster cluster) {
+        forceRecoveryFromNodeTwo(cluster);
+        cluster.start(0);
+        cluster.start(1);
+        cluster.awaitReady();
+    }
+
+    private static Shell.Result salvage(Shell shell, LocalCluster cluster, int node, Object... options) throws IOException {
+        return shell.run(Stream.of(List.of("node", "salvage"), lostFiles(cluster, node), List.of(options))
+                .flatMap(List::stream)
+                .toArray());
+    }
+
+    private static List<Path> lostFiles(LocalCluster cluster, int node) throws IOException {
+        try (Stream<Path> files = Files.list(cluster.dataDir(node))) {
+            return files.filter(file -> file.getFileName().toString().startsWith("lost.")).toList();
+        }
+    }
+
+    private static void forceRecoveryFromNodeTwo(LocalCluster cluster) {
         cluster.kill(0);
         cluster.kill(1);
         cluster.start(2);
         try (BraidClient client =
                 BraidClient.builder().servers(List.of(cluster.address(2))).build()) {
             client.await(client.admin().previewRecovery().thenCompose(client.admin()::recover));
-        }
-        for (int node : List.of(0, 1)) {
-            cluster.start(node);
-            awaitEnd(cluster, node);
-            assertThat(Files.readString(cluster.log(node))).contains("braid node salvage");
         }
     }
 
@@ -333,22 +341,5 @@ class SalvageCommandTest {
             }
         }
         return records;
-    }
-
-    private static void awaitNews(LocalCluster cluster, int node) throws InterruptedException {
-        long start = System.nanoTime();
-        while (Files.exists(cluster.dataDir(node).resolve("no-news"))) {
-            assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofMinutes(1));
-            Thread.sleep(10);
-        }
-    }
-
-    private static void awaitEnd(LocalCluster cluster, int node) throws Exception {
-        for (ProcessHandle process : cluster.pid(node).stream()
-                .boxed()
-                .flatMap(pid -> ProcessHandle.of(pid).stream())
-                .toList()) {
-            process.onExit().get(1, TimeUnit.MINUTES);
-        }
     }
 }

@@ -122,7 +122,6 @@ public final class Server implements AutoCloseable {
                 }
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
-                node.markFolderUntilNews();
                 ProcessCounters.addTo(node.context().counters(), loops);
                 Tenants tenants = node.context().counters().tenants();
                 long placesOfAPort =

@@ -148,12 +148,10 @@ final class Disaster {
         faults.resume();
     }
 
-    /** A node may stop only for changes that the cluster lacks, which the operator then salvages. */
     private void salvageFor(Loss loss) {
-        cluster.nodes.forEach(node -> node.standByTheLastRecovery(
-                log,
-                (table, position, change) -> loss.onSalvaged(
-                        cluster.history.identify(change.key(), change.value(), change.headers()), position)));
+        Salvager salvager = (table, position, change) ->
+                loss.onSalvaged(cluster.history.identify(change.key(), change.value(), change.headers()), position);
+        cluster.nodes.forEach(node -> salvager.watch(world, node));
     }
 
     /** Recovers the shards all at once, or one by one. A survivor may lose power in the midst. */

@@ -63,7 +63,7 @@ final class LossSeries {
         cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
         restorer = new Restorer(cluster, log);
         veteran = cluster.client(cluster.newHost("veteran"));
-        cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
+        cluster.nodes.forEach(node -> node.emptyFolderIfRefused(log));
         log.accept("a series of losses, in " + cluster.plan);
         awaitHealth();
         veterans = new Veterans(

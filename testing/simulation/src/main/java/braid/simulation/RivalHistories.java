@@ -12,7 +12,8 @@ import braid.config.NodeConfig.Policy;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Position;
-import braid.recovery.LeftOutFolder;
+import braid.placement.Assessment;
+import braid.recovery.LostChanges;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -22,22 +23,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * A run in which the nodes that a forced recovery gives up have taken writes before it, after it, or in a recovery of their own, and
  * then meet its cluster. The clocks are set at random all the while.
  *
- * <p>Every acknowledged change must end up either in its table or in what the operator salvages before giving a consent, and not in both.
+ * <p>As they return, some lose power and some have full disks. Every acknowledged change that a node had must end up in its table, in
+ * the cluster's shards as a change of a lost table, or in that node's own lost files. None may be both in its table and in such a file.
  */
-final class RivalHistories implements Salvager {
+final class RivalHistories {
     private static final List<String> NAMES = List.of("orders", "payments", "letters");
+    private static final long TROUBLE_MICROS = 5_000_000;
 
     private final World world;
     private final RandomGenerator random;
@@ -47,9 +55,11 @@ final class RivalHistories implements Salvager {
     /** Each change is known by its key, which starts with its table's name. */
     private final Set<String> acknowledged = new TreeSet<>();
 
-    private final Set<String> salvaged = new TreeSet<>();
+    /** What was on the disks of the nodes that were down, just before all nodes met. */
+    private final Map<SimNode, Set<String>> heldBefore = new LinkedHashMap<>();
+
     private int writes;
-    private boolean toldOfALostTable;
+    private int cutsToCome;
 
     private RivalHistories(long seed, Consumer<String> story) {
         world = new World(seed);
@@ -62,23 +72,6 @@ final class RivalHistories implements Salvager {
                         random.nextInt(2, 5),
                         Policy.DEFAULT,
                         Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
-        cluster.nodes.forEach(node -> node.standByTheLastRecovery(log, this));
-    }
-
-    @Override
-    public void take(String table, Position position, ChangeFormat change) {
-        String key = change.key().text();
-        check(
-                key.startsWith(table + "/") || table.startsWith(LeftOutFolder.UNNAMED),
-                "A change was salvaged for another table",
-                key,
-                table);
-        salvaged.add(key);
-    }
-
-    @Override
-    public void onLostTable() {
-        toldOfALostTable = true;
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -112,11 +105,47 @@ final class RivalHistories implements Salvager {
         log.accept("starting all nodes");
         setClocks();
         for (SimNode node : shuffledNodes()) {
-            node.startIfDown();
+            bringBack(node);
             world.runFor(random.nextBoolean() ? 0 : random.nextLong(3_000_000));
         }
+        world.runFor(TROUBLE_MICROS);
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().makeRoom();
+        }
+        cluster.await("the last power cuts", () -> cutsToCome == 0, cluster::toString);
         awaitHealth();
         verify();
+    }
+
+    private void bringBack(SimNode node) {
+        boolean wasDown = !node.host.isUp();
+        if (wasDown) {
+            heldBefore.put(node, new TreeSet<>());
+            keysInto(heldBefore.get(node), table -> true).takeReplicas(node.host.disk());
+        }
+        if (random.nextInt(3) == 0) {
+            log.accept("filling the disk of " + node.name());
+            node.host.disk().fill(random.nextBoolean() ? 0 : random.nextLong(5_000));
+            world.schedule(random.nextLong(TROUBLE_MICROS), node.host.disk()::makeRoom);
+        }
+        node.startIfDown();
+        if (wasDown && random.nextBoolean()) {
+            cutPowerSoon(node, random.nextInt(1, 6));
+        }
+    }
+
+    /** A node writes little but its lost files while its replicas are set aside, so many of these cuts fall within one. */
+    private void cutPowerSoon(SimNode node, int times) {
+        cutsToCome++;
+        node.host.crashAfterDiskOperations(random.nextInt(60));
+        world.schedule(random.nextLong(500_000, 2_000_000), () -> {
+            log.accept("restarting " + node.name() + " after a power cut");
+            node.restart();
+            cutsToCome--;
+            if (times > 1) {
+                cutPowerSoon(node, times - 1);
+            }
+        });
     }
 
     private void runOnly(List<SimNode> nodes) {
@@ -158,30 +187,50 @@ final class RivalHistories implements Salvager {
 
     private void verify() {
         Set<String> read = readAll();
-        if (toldOfALostTable) {
-            cluster.nodes.forEach(this::salvageUnnamedTables);
+        Set<String> inCluster = new TreeSet<>(read);
+        List<String> lostTables = lostTablesInStatus();
+        for (SimNode node : lostTables.isEmpty() ? List.<SimNode>of() : cluster.nodes) {
+            node.host.crash();
+            keysInto(inCluster, lostTables::contains).takeReplicas(node.host.disk());
         }
-        Set<String> gone = new TreeSet<>(acknowledged);
-        gone.removeAll(read);
-        gone.removeAll(salvaged);
-        check(gone.isEmpty(), "Acknowledged changes were deleted without a chance to salvage them", gone);
-        read.retainAll(salvaged);
-        check(read.isEmpty(), "Changes were salvaged that the cluster has", read);
+        Set<String> nowhere = new TreeSet<>(acknowledged);
+        nowhere.removeAll(inCluster);
+        for (SimNode node : cluster.nodes) {
+            node.host.crash();
+            Set<String> saved = new TreeSet<>();
+            keysInto(saved, table -> true).takeLostFiles(node.host.disk());
+            Set<String> deleted = new TreeSet<>(heldBefore.getOrDefault(node, Set.of()));
+            deleted.retainAll(acknowledged);
+            deleted.removeAll(inCluster);
+            deleted.removeAll(saved);
+            check(deleted.isEmpty(), "A node deleted acknowledged changes that the cluster lacks", node.name(), deleted);
+            nowhere.removeAll(saved);
+            saved.retainAll(read);
+            check(saved.isEmpty(), "Changes were saved as lost that the cluster has", node.name(), saved);
+        }
+        check(nowhere.isEmpty(), "Acknowledged changes are in no table and no lost file", nowhere);
     }
 
-    private void salvageUnnamedTables(SimNode node) {
-        node.host.crash();
-        node.host.restart();
-        Salvager unnamed = (table, position, change) -> {
-            if (table.startsWith(LeftOutFolder.UNNAMED)) {
-                take(table, position, change);
+    private List<String> lostTablesInStatus() {
+        return world.await(connect(cluster.newHost("operator")).admin().status()).problems().stream()
+                .filter(problem -> problem.startsWith(Assessment.LOST_TABLES))
+                .flatMap(problem -> Pattern.compile("#\\d+").matcher(problem).results())
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    private static Salvager keysInto(Set<String> keys, Predicate<String> tables) {
+        return (table, position, change) -> {
+            String key = change.key().text();
+            check(
+                    key.startsWith(table + "/") || table.startsWith(LostChanges.UNNAMED),
+                    "A change was salvaged for another table",
+                    key,
+                    table);
+            if (tables.test(table)) {
+                keys.add(key);
             }
         };
-        try {
-            unnamed.takeAll(new LeftOutFolder(node.host.disk(), shard -> true));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private Set<String> readAll() {

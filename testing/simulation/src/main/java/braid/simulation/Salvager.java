@@ -5,46 +5,65 @@ import static braid.model.Invariants.check;
 import braid.host.Disk;
 import braid.model.ChangeFormat;
 import braid.model.Position;
-import braid.recovery.LeftOutFolder;
-import braid.wire.ByteReader;
+import braid.recovery.LostChanges;
+import braid.recovery.LostFile;
+import braid.recovery.LostFiles;
+import braid.recovery.ReplicaChanges;
+import braid.testing.World;
 import java.io.IOException;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
 
-/** Takes the changes that an operator gets out of a stopped node's folder, as with {@code braid node salvage}. */
+/** Takes the changes that an operator gets out of a node's folder, as with {@code braid node salvage}. */
 interface Salvager {
     void take(String table, Position position, ChangeFormat change);
 
-    /** The command has named a lost table, and said that nodes which have not stopped can have changes of it. */
-    default void onLostTable() {}
-
-    /** Reads the folder of a node that has stopped for consent, which must have had a reason. */
-    default void salvage(Disk disk) throws IOException {
-        LeftOutFolder folder = new LeftOutFolder(disk, shard -> true);
-        check(folder.uncompared().isEmpty(), "A node has stopped before it compared its shards", folder.uncompared());
-        check(
-                takeAll(folder) || !folder.missingRecords().isEmpty(),
-                "A node has stopped though the cluster lacks nothing of it");
+    /** Reads all lost files, each of which must have something. */
+    default void takeLostFiles(Disk disk) {
+        takeLostFiles(disk, new HashSet<>());
     }
 
-    /** Returns whether there were any changes. */
-    default boolean takeAll(LeftOutFolder folder) throws IOException {
-        if (folder.missingRecords().stream().anyMatch(line -> line.startsWith("table "))) {
-            onLostTable();
+    /** Reads all that the replicas have, as with {@code --all}. */
+    default void takeReplicas(Disk disk) {
+        try {
+            for (LostChanges replica : ReplicaChanges.allOn(disk)) {
+                takeAll(replica);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        List<String> tables = folder.count().stream()
-                .flatMap(shard -> shard.tables().keySet().stream())
-                .distinct()
-                .toList();
-        for (String table : tables) {
-            folder.read(table, run -> {
-                ByteReader in = run.changes().reader();
-                for (int i = 0; i < run.count(); i++) {
-                    ChangeFormat change = new ChangeFormat();
-                    change.read(in);
-                    take(table, new Position(run.stamp(), run.partition(), run.firstSequence() + i), change);
+    }
+
+    /** From now on, reads each of a node's lost files as it appears, before a fault can take the disk. */
+    default void watch(World world, SimNode node) {
+        watch(world, node, new HashSet<>());
+    }
+
+    private void watch(World world, SimNode node, Set<String> taken) {
+        takeLostFiles(node.host.disk(), taken);
+        world.schedule(50_000, () -> watch(world, node, taken));
+    }
+
+    private void takeLostFiles(Disk disk, Set<String> taken) {
+        try {
+            for (String name : disk.list(LostFiles.PREFIX)) {
+                if (taken.add(name)) {
+                    LostFile file = LostFile.open(disk, name);
+                    check(
+                            !file.count().isEmpty()
+                                    || !file.contents().records().isEmpty(),
+                            "A lost file has nothing",
+                            name);
+                    takeAll(file);
                 }
-            });
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return !tables.isEmpty();
+    }
+
+    private void takeAll(LostChanges source) throws IOException {
+        source.read(any -> true, change -> take(change.table().name(), change.position(), change.content()));
     }
 }

@@ -8,7 +8,6 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.node.Node;
-import braid.recovery.LeftOutFolder;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
 final class SimNode {
-    private static final String CONSENT = "accept-recovery";
-
     SimHost host;
     NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
@@ -198,45 +195,17 @@ final class SimNode {
                 config.tuning());
     }
 
-    /** From now on, whenever the node stops for having another history, does what its message asks to give that up. */
-    void standByTheLastRecovery(Consumer<String> log) {
-        standByTheLastRecovery(log, (table, position, change) -> {});
-    }
-
-    /** The same, but first hands over what the folder has. */
-    void standByTheLastRecovery(Consumer<String> log, Salvager salvager) {
+    /** From now on, whenever the cluster refuses the node's folder, starts it on an empty one as its message asks. */
+    void emptyFolderIfRefused(Consumer<String> log) {
         host.onFailure(cause -> {
-            if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
+            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT)) {
                 onFailure(cause);
                 return;
             }
-            log.accept(name() + " has stopped: " + refusal.getMessage());
-            if (!refusal.getMessage().contains("The disk is full or stuck")) {
-                world.schedule(0, () -> giveUp(salvager, refusal.getMessage().contains(CONSENT)));
-            }
+            log.accept(name() + " has stopped: " + cause.getMessage());
+            world.schedule(0, () -> host.disk().wipe());
             world.schedule(world.random().nextLong(1, 1_000_000), this::startIfDown);
         });
-    }
-
-    private void giveUp(Salvager salvager, boolean byConsent) {
-        host.restart();
-        try {
-            if (byConsent) {
-                salvager.salvage(host.disk());
-                host.disk().create(CONSENT).close();
-                host.disk().syncFolder();
-            } else {
-                salvager.takeAll(new LeftOutFolder(host.disk(), shard -> true));
-            }
-        } catch (Disk.FullException | SimDisk.SyncFailure injected) {
-            // The node will stop again.
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        host.kill();
-        if (!byConsent) {
-            host.disk().wipe();
-        }
     }
 
     private void onFailure(Throwable cause) {

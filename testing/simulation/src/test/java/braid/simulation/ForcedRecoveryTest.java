@@ -43,7 +43,6 @@ class ForcedRecoveryTest extends Story {
                 .extracting(Change::valueText)
                 .isEqualTo(later);
 
-        others.forEach(node -> node.standByTheLastRecovery(line -> {}));
         others.forEach(SimNode::restart);
         kept.addAll(later);
         for (int round = 0; round < 5; round++) {
@@ -80,7 +79,6 @@ class ForcedRecoveryTest extends Story {
         survivor.host.disk().setStalled(false);
         world.await(recovered);
         survivor.host.crash();
-        others.forEach(node -> node.standByTheLastRecovery(line -> {}));
         others.forEach(SimNode::restart);
         pass(2);
         survivor.restart();

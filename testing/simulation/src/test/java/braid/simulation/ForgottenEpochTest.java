@@ -34,7 +34,6 @@ class ForgottenEpochTest extends Story {
         network.heal();
         pass(3);
         world.await(ForcedRecovery.ofAll(cluster.operator.admin()));
-        others.forEach(node -> node.standByTheLastRecovery(line -> {}));
         others.forEach(SimNode::restart);
         awaitHealth();
 

@@ -15,23 +15,23 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Wrong clocks neither make the nodes that a forced recovery gave up delete a write, nor stop them needlessly. */
+/** Wrong clocks neither make the nodes that a forced recovery gave up delete a write, nor save one needlessly. */
 final class GivenUpNodesTest extends Story {
     @Test
     void aWriteOfGivenUpNodesIsKeptThoughAWrongClockIsSetRightBeforeTheyMeet() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+        writeAfterARecoveryThatIsDatedAhead();
 
         node(2).setClockOffset(Duration.ZERO);
         node(2).restart();
         pass(20);
 
         assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
-        assertThat(stops).hasSize(2);
+        assertTheWriteIsSaved();
     }
 
     @Test
     void aWriteOfGivenUpNodesIsKeptThoughTheSurvivorIsDownWhenTheyMeetItsCluster() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+        writeAfterARecoveryThatIsDatedAhead();
         List<SimNode> givenUp = List.of(node(0), node(1));
         givenUp.forEach(node -> node.host.kill());
         node(2).restart();
@@ -49,25 +49,23 @@ final class GivenUpNodesTest extends Story {
         givenUp.forEach(SimNode::restart);
         pass(20);
 
-        assertThat(stops).hasSize(2);
+        assertTheWriteIsSaved();
     }
 
     @Test
     void aWriteOfGivenUpNodesIsKeptThoughTheirDisksHadNoRoomForAnEmptyFile() {
-        List<Throwable> stops = writeAfterARecoveryThatIsDatedAhead();
+        writeAfterARecoveryThatIsDatedAhead();
         List<SimNode> givenUp = List.of(node(0), node(1));
         givenUp.forEach(node -> node.host.disk().fill(0));
         node(2).restart();
         pass(20);
-        assertThat(stops).hasSize(2);
 
-        stops.clear();
         node(2).setClockOffset(Duration.ZERO);
         givenUp.forEach(node -> node.host.disk().makeRoom());
         givenUp.forEach(SimNode::restart);
         pass(20);
 
-        assertThat(stops).hasSize(2);
+        assertTheWriteIsSaved();
     }
 
     @Test
@@ -82,15 +80,13 @@ final class GivenUpNodesTest extends Story {
                 ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
         assertThat(read(ReadOptions.feed("changes").untilNow())).hasSize(1);
 
-        List<Throwable> stops = new ArrayList<>();
         for (SimNode node : List.of(node(0), node(1))) {
-            node.host.onFailure(stops::add);
             node.setClockOffset(Duration.ofHours(-1));
             node.restart();
         }
         pass(20);
 
-        assertThat(stops).isEmpty();
+        assertAllRejoinWithoutALostFile();
     }
 
     @Test
@@ -119,10 +115,10 @@ final class GivenUpNodesTest extends Story {
         cluster.nodes.forEach(SimNode::startIfDown);
         pass(10);
 
-        assertThat(cluster.nodes).allMatch(SimNode::isRunning);
+        assertAllRejoinWithoutALostFile();
     }
 
-    private List<Throwable> writeAfterARecoveryThatIsDatedAhead() {
+    private void writeAfterARecoveryThatIsDatedAhead() {
         start(3, 2, 20, 1);
         pass(1); // The third replica gets the feed a little later.
         node(2).host.kill();
@@ -138,8 +134,19 @@ final class GivenUpNodesTest extends Story {
         givenUp.forEach(SimNode::restart);
         pass(5);
         world.await(cluster.client(cluster.newHost("application")).writer().put("orders", "late", "value"));
-        List<Throwable> stops = new ArrayList<>();
-        givenUp.forEach(node -> node.host.onFailure(stops::add));
-        return stops;
+    }
+
+    private void assertAllRejoinWithoutALostFile() {
+        await(() -> cluster.votersOf(0).size() == 3);
+        assertThat(cluster.nodes).allMatch(node -> node.host.disk().list("lost.").isEmpty());
+    }
+
+    private void assertTheWriteIsSaved() {
+        for (SimNode node : List.of(node(0), node(1))) {
+            List<String> keys = new ArrayList<>();
+            Salvager salvager = (table, position, change) -> keys.add(change.key().text());
+            salvager.takeLostFiles(node.host.disk());
+            assertThat(keys).containsExactly("late");
+        }
     }
 }

@@ -3,7 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
-import braid.recovery.LeftOutFolder;
+import braid.recovery.LostChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,18 +33,15 @@ final class SalvagedNamesTest extends Story {
 
         runOnly(List.of(1, 2, 5, 8));
         world.await(ForcedRecovery.ofAll(connect(1).admin()));
-        for (SimNode node : cluster.nodes) {
-            node.standByTheLastRecovery(
-                    line -> {},
-                    (table, position, change) -> namesByTrueName
-                            .computeIfAbsent(change.key().text().split("/", -1)[0], first -> new TreeSet<>())
-                            .add(table));
-            node.startIfDown();
-        }
+        cluster.nodes.forEach(SimNode::startIfDown);
         pass(30);
+        Salvager salvager = (table, position, change) -> namesByTrueName
+                .computeIfAbsent(change.key().text().split("/", -1)[0], first -> new TreeSet<>())
+                .add(table);
+        cluster.nodes.forEach(node -> salvager.takeLostFiles(node.host.disk()));
 
         assertThat(namesByTrueName.get("orders")).containsExactly("orders");
-        assertThat(namesByTrueName.get("payments")).containsExactly(LeftOutFolder.UNNAMED + 2, "payments");
+        assertThat(namesByTrueName.get("payments")).containsExactly(LostChanges.UNNAMED + 2, "payments");
     }
 
     private void runOnly(List<Integer> ids) {

@@ -249,7 +249,7 @@ class SoleCopyTest extends Story {
     }
 
     @Test
-    void norIsOneThatAnswersTheRefusalOfDamageThatWasMended() throws IOException {
+    void aConsentToDamageThatWasMendedIsNone() throws IOException {
         saveTheValuesAndStop();
         int place = contentOf("journal-0").indexOf(VALUES.get(1));
         byte[] whole = contentOf("journal-0").getBytes(ISO_8859_1);
@@ -269,7 +269,7 @@ class SoleCopyTest extends Story {
     }
 
     @Test
-    void norOneThatAnswersTheRefusalOfASmallerLoss() throws IOException {
+    void aConsentToASmallerLossIsNone() throws IOException {
         saveTheValuesAndStop();
         damage(VALUES.get(1));
         refusal();
@@ -280,8 +280,8 @@ class SoleCopyTest extends Story {
         assertRefusesToStart("accept-total-loss");
     }
 
-    @ExpectedToFail
-    void norOneThatAnswersTheRefusalOfLessDamageToTheSameShards() throws IOException {
+    @Test
+    void aConsentToLessDamageToTheSameShardsIsNone() throws IOException {
         saveTheValuesAndStop();
         damage(VALUES.get(2));
         refusal();
@@ -290,7 +290,30 @@ class SoleCopyTest extends Story {
 
         Throwable second = catchThrowable(() -> Node.start(restarted(), node(0).config));
 
-        assertThat(second).as(ExpectedToFail.SYMPTOM).isNotNull();
+        assertThat(second).hasMessageContaining("accept-loss was made before this refusal");
+    }
+
+    @Test
+    void aConsentFirstCopiesTheDamagedJournalAndWaitsForRoomToDoSo() throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(1));
+        String damaged = contentOf("journal-0");
+        refusal();
+        make("accept-loss");
+        disk.fill(100);
+        assertThat(refusal()).contains("no room");
+        assertThat(disk.list("lost.")).isEmpty();
+
+        disk.makeRoom();
+        node(0).restart();
+        world.await(cluster.operator.admin().recordRestore());
+        awaitHealth();
+
+        String copy = disk.list("lost.journal.").stream()
+                .filter(name -> name.endsWith(".journal-0"))
+                .findAny()
+                .orElseThrow();
+        assertThat(contentOf(copy)).isEqualTo(damaged).contains(VALUES.get(2));
     }
 
     @Test

@@ -1,13 +1,11 @@
 package braid.simulation;
 
-import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Run;
-import braid.recovery.LeftOutFolder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Node 2 has a change of {@code orders} that a first recovery loses, and one of {@code stock} that a second loses. Its last start is cut
- * off, which to the node is like a cluster that refuses its certificate.
+ * Node 2 has a change of {@code orders} that a first recovery loses, and one of {@code stock} that a second loses.
  */
 final class StaleComparisonTest extends Story {
-    private boolean hasStopped;
-
     @BeforeEach
     void loseAChangeOfOrders() {
         start(3, 1, 4, 1);
@@ -37,46 +32,29 @@ final class StaleComparisonTest extends Story {
         node(1).host.kill();
         world.await(cluster.operator.writer().put("orders", "key", "lost first"));
         recoverFrom(node(1));
-        node(2).host.onFailure(why -> {
-            assertThat(why).hasMessageContaining("accept-recovery");
-            hasStopped = true;
-        });
     }
 
+    /** The node returns in between, and discards its replica. It gets the shard back, and must compare it anew. */
     @Test
-    void aRefusedNodeIsNotSaidToHaveNothingOfTheSecondLoss() throws IOException {
-        assertThat(salvageOfStockIsSilentAfterItsLoss()).isFalse();
-    }
-
-    @ExpectedToFail
-    void norIsOneThatHasStoppedForTheFirst() throws IOException {
+    void aComparisonAfterTheFirstRecoveryHidesNothingThatTheSecondLoses() {
         node(2).restart();
-        await(() -> hasStopped);
-
-        assertThat(salvageOfStockIsSilentAfterItsLoss()).as(SYMPTOM).isFalse();
-    }
-
-    /** Makes the checks of {@code braid node salvage --table stock}. */
-    private boolean salvageOfStockIsSilentAfterItsLoss() throws IOException {
+        await(() -> cluster.votersOf(0).contains(node(2)));
+        pass(1);
         recoverFrom(node(0));
         assertThat(read(ReadOptions.feed("stock").from(Start.earliest()).untilNow()))
                 .isEmpty();
 
-        cutFromPeers(node(2));
-        node(2).restart();
-        pass(1);
-        node(2).node().markFolderUntilNews();
-        pass(20);
-        node(2).host.disk().syncFolder();
-        node(2).host.restart();
+        List<String> values = new ArrayList<>();
+        Salvager salvager =
+                (table, position, change) -> values.add(change.value().text());
+        salvager.takeReplicas(node(2).host.disk());
+        assertThat(values).containsExactly("lost second");
 
-        LeftOutFolder folder = new LeftOutFolder(node(2).host.disk(), shard -> true);
-        List<Run> all = new ArrayList<>();
-        folder.readAll("stock", all::add);
-        assertThat(all).hasSize(1);
-        List<Run> missing = new ArrayList<>();
-        folder.read("stock", run -> missing.add(run));
-        return missing.isEmpty() && catchThrowable(folder::requireNews) == null;
+        values.clear();
+        node(2).restart();
+        pass(20);
+        salvager.takeLostFiles(node(2).host.disk());
+        assertThat(values).containsExactlyInAnyOrder("lost first", "lost second");
     }
 
     private void recoverFrom(SimNode survivor) {

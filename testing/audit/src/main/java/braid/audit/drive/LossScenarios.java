@@ -154,7 +154,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
 
     private void bringBack(int node) {
         if (LeftOutNodes.bringBack(cluster, node)) {
-            scene.step("node " + node + " has stopped to keep what was lost, and is told to give it up");
+            scene.step("node " + node + " has saved what was lost");
         }
     }
 

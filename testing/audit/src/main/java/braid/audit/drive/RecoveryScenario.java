@@ -50,7 +50,7 @@ record RecoveryScenario(Recorder recorder, LocalCluster cluster) {
             client.await(client.writer().put(TABLE, "alone", ""));
             cluster.start(emptied);
             expect(
-                    "whether the node with the lost change waits for consent",
+                    "whether the node with the lost change saves it in a file",
                     "true",
                     String.valueOf(LeftOutNodes.bringBack(cluster, stale)));
             cluster.awaitReady();

@@ -6,9 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.control.ForcedRecovery;
-import braid.control.StoppedNodes;
 import braid.control.TestCluster;
-import braid.metadata.ConsentWait;
+import braid.replication.StoredLog;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.Ailment;
@@ -26,37 +25,40 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a node that a forced recovery has left out asks for consent, and what a consent covers. */
-class ConsentTest {
+/** What a node that a forced recovery has left out saves before it rejoins. */
+class LostFilesTest {
     private final TestCluster cluster = TestCluster.of(3);
     private final Table orders =
             cluster.await(cluster.admin.createTable("orders", 48)).tables().get(0);
 
     @Test
-    void itCoversNoShardThatWasLeftOutAfterTheSalvage() {
+    void aShardThatIsRecoveredLaterGetsAFileOfItsOwn() {
         writeWithoutNodeZero(keyIn(0), keyIn(1));
         recover(Catalog.SHARD);
         recover(0);
         cluster.start(1);
-        StoppedNodes.await(cluster, 1);
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(0))));
+        ReturningNodes.await(cluster, 1);
+        assertThat(ReturningNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(0))));
 
+        cluster.kill(1);
+        cluster.runFor(2_000);
         recover(1);
-        StoppedNodes.giveUp(cluster, 1);
+        cluster.start(1);
+        cluster.runFor(10_000);
 
-        StoppedNodes.await(cluster, 1);
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(1))));
+        assertThat(ReturningNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(0), keyIn(1))));
     }
 
     @Test
-    void itEndsWhenTheNodeHasRejoinedThoughItsProcessRunsOn() {
+    void aSecondRecoveryReplacesNoFileOfTheFirst() {
         writeWithoutNodeZero("first");
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.start(1);
         cluster.start(2);
-        StoppedNodes.giveUp(cluster, 1, 2);
+        ReturningNodes.await(cluster, 1, 2);
         cluster.awaitStatus(ClusterStatus::healthy);
 
         List.of("db1", "db2").forEach(node -> cluster.world.network().cut("db0", node));
@@ -66,17 +68,15 @@ class ConsentTest {
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.world.network().heal();
 
-        StoppedNodes.await(cluster, 1, 2);
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("second")));
+        cluster.runFor(10_000);
+
+        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("orders")).containsExactlyInAnyOrder("first", "second");
     }
 
     @Test
-    void itCoversNoSecondRecoveryOfAShardWhileAnotherCannotBeCompared() {
+    void aShardThatCannotBeComparedHoldsUpNoOtherAndLosesNothing() {
         writeWithoutNodeZero(keyIn(0), keyIn(1));
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.start(1);
-        cluster.start(2);
-        StoppedNodes.await(cluster, 1, 2);
         cluster.world.network().intercept((from, to, envelope, forward) -> {
             if (!(from.equals("db1")
                     && envelope.message() instanceof LeftOutProtocol.ReadTermIds read
@@ -84,7 +84,8 @@ class ConsentTest {
                 forward.accept(envelope, 0);
             }
         });
-        StoppedNodes.giveUp(cluster, 1, 2);
+        cluster.start(1);
+        cluster.start(2);
         cluster.runFor(120_000);
         assertThat(cluster.copy(0).holding(0).replicas()).contains(1, 2);
 
@@ -97,134 +98,8 @@ class ConsentTest {
         cluster.world.network().heal();
         cluster.runFor(60_000);
 
-        assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
-        assertThat(StoppedNodes.salvage(cluster, 1).keys().get("orders")).contains(keyIn(0));
-    }
-
-    /** A supervisor starts such a node again and again, so it is up for moments. */
-    @Test
-    void noShardIsMovedToANodeThatIsListedAsWaitingForOne() {
-        cluster.start(3);
-        cluster.awaitStatus(status -> status.nodes().size() == 4);
-        var context = cluster.node(3).context();
-        cluster.await(new ConsentWaits(3, context.loop(), context.leaders(), context.catalog()).report(List.of(0)));
-
-        cluster.runFor(7_000);
-        assertThat(cluster.copy(0).holdings())
-                .noneMatch(holding -> holding.nodes().contains(3));
-
-        cluster.runFor(10_000);
-        assertThat(cluster.copy(0).holdings())
-                .anyMatch(holding -> holding.nodes().contains(3));
-    }
-
-    @Test
-    void aFileThatWasLeftBeforeTheNodeHadStoppedIsNone() {
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).containsOnlyKeys("db1");
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIsOneThatWasMadeWhileTheNodeRan(boolean fullDisk) {
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        startAndThenMakeTheFile(fullDisk);
-        StoppedNodes.await(cluster, 1);
-
-        cluster.refusals.clear();
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).containsOnlyKeys("db1");
-        cluster.host(1).disk().makeRoom();
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
-    }
-
-    /** A supervisor starts a stopped node again and again, so the operator's file often comes while it runs. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void butOneThatFollowsAStopForTheSameChangesCounts(boolean fullDisk) {
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        if (fullDisk) {
-            cluster.host(1).disk().fill(100_000);
-        }
-        cluster.start(1);
-        StoppedNodes.await(cluster, 1);
-        cluster.refusals.clear();
-        startAndThenMakeTheFile(fullDisk);
-        StoppedNodes.await(cluster, 1);
-
-        cluster.refusals.clear();
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-    }
-
-    private void startAndThenMakeTheFile(boolean fullDisk) {
-        cluster.start(1);
-        cluster.host(1).disk().makeRoom();
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        if (fullDisk) {
-            cluster.host(1).disk().fill(100_000);
-        }
-    }
-
-    @Test
-    void aFileThatTheNodeMayNotWriteToCounts() throws IOException {
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.start(1);
-        StoppedNodes.await(cluster, 1);
-        cluster.refusals.clear();
-        cluster.host(1).restart();
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        cluster.host(1).disk().giveToAnotherUser("accept-recovery");
-
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).isEmpty();
-        assertThat(cluster.copy(0).holding(0).replicas()).contains(1);
-    }
-
-    @Test
-    void norIsItOneOnAFullDiskUntilTheNodeHasStopped() {
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.host(1).disk().fill(100_000);
-
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).containsOnlyKeys("db1");
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
-    }
-
-    /** Release 0.5.0 made no such file, and a full disk can make none. */
-    @Test
-    void norOnAFullDiskThatLacksTheFileThatSaysSo() throws IOException {
-        cluster.host(1).disk().delete("no-consent-asked");
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        writeWithoutNodeZero("lost");
-        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
-        cluster.host(1).disk().fill(100_000);
-
-        cluster.start(1);
-        cluster.runFor(20_000);
-
-        assertThat(cluster.refusals).containsOnlyKeys("db1");
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("orders"))
+                .containsExactlyInAnyOrder(keyIn(0), keyIn(0), keyIn(1));
     }
 
     @ParameterizedTest
@@ -241,37 +116,9 @@ class ConsentTest {
 
         cluster.start(cluster.config(1, address, cluster.founders()));
 
-        StoppedNodes.await(cluster, 1);
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
-        assertThat(ConsentWait.of(cluster.copy(0), 1)).isNull();
-        StoppedNodes.giveUp(cluster, 1);
         cluster.runFor(5_000);
-        assertThat(cluster.refusals.get("db1")).hasMessageContaining("was removed");
-    }
-
-    @Test
-    void aStopWithoutAnyRoomIsRememberedForOneStartAndForNoLaterRecovery() throws IOException {
-        cluster.kill(1);
-        var host = cluster.host(1);
-        host.restart();
-        host.disk().delete("no-consent-asked");
-        Comparison lacking = new Comparison(0, 1, 5);
-
-        Consent stray = consentOnAFullDisk();
-        assertThat(stray.covers(lacking, 7)).isFalse();
-        cluster.await(stray.askWithoutRoom(7));
-
-        Consent asked = consentOnAFullDisk();
-        assertThat(asked.covers(lacking, 7)).isTrue();
-        assertThat(asked.covers(lacking, 8)).isFalse();
-        assertThat(consentOnAFullDisk().covers(lacking, 7)).isFalse();
-    }
-
-    private Consent consentOnAFullDisk() {
-        cluster.host(1).disk().makeRoom();
-        cluster.writeFile(1, "accept-recovery", Bytes.EMPTY);
-        cluster.host(1).disk().fill(0);
-        return new Consent(cluster.host(1));
+        assertThat(ReturningNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of("lost")));
+        assertThat(cluster.refusals.get("db1")).hasMessageContainingAll("was removed", "braid node salvage");
     }
 
     @ParameterizedTest
@@ -290,7 +137,7 @@ class ConsentTest {
         cluster.start(1);
         cluster.start(2);
         if (hasMore) {
-            StoppedNodes.giveUp(cluster, 1, 2);
+            ReturningNodes.await(cluster, 1, 2);
         }
 
         cluster.awaitStatus(ClusterStatus::healthy);
@@ -321,7 +168,7 @@ class ConsentTest {
     }
 
     @Test
-    void noneIsNeededForEntriesThatALaterLeaderHadOverruled() {
+    void noFileIsNeededForEntriesThatALaterLeaderHadOverruled() {
         cluster.awaitStatus(ClusterStatus::healthy);
         int shard = cluster.status().shards().stream()
                 .filter(each -> each.shard() >= 0 && each.leader() == 1)
@@ -352,21 +199,69 @@ class ConsentTest {
         cluster.start(2);
 
         cluster.awaitStatus(ClusterStatus::healthy);
-        assertThat(cluster.refusals).isEmpty();
+        assertThat(ReturningNodes.filesOn(cluster, 1)).isEmpty();
     }
 
     @Test
-    void aSalvageDoesNotGuessWhereTheComparisonIsLost() throws IOException {
-        writeWithoutNodeZero("lost");
+    void aFileThatIsDamagedOrCutShortAnywhereFailsTheSalvage() throws IOException {
+        writeWithoutNodeZero(keyIn(0), keyIn(0));
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.start(1);
-        StoppedNodes.await(cluster, 1);
-        cluster.host(1).restart();
-        cluster.host(1).disk().flipBit("left-out", 20);
+        ReturningNodes.await(cluster, 1);
+        String name = ReturningNodes.filesOn(cluster, 1).get(0);
+        Bytes whole = cluster.readFile(1, name);
+        SimDisk disk = cluster.host(1).disk();
 
-        LeftOutFolder folder = new LeftOutFolder(cluster.host(1).disk(), shard -> true);
+        for (int at = 0; at < whole.length(); at++) {
+            disk.delete(name);
+            cluster.writeFile(1, name, whole.slice(0, at));
+            assertThatThrownBy(() -> ReturningNodes.salvage(disk)).hasMessageContaining("damaged");
+            cluster.writeFile(1, name, whole);
+            disk.flipBit(name, at);
+            assertThatThrownBy(() -> ReturningNodes.salvage(disk)).hasMessageContaining("damaged");
+        }
+    }
 
-        assertThatThrownBy(() -> folder.read("orders", run -> {})).hasMessageContaining("has not compared shard");
+    @ParameterizedTest
+    @MethodSource("diskOperations")
+    void aPowerCutWhileTheNodeRejoinsLosesNothing(int operations) {
+        writeWithoutNodeZero(keyIn(0), keyIn(1));
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+        cluster.start(1);
+        cluster.world.runUntil(() -> cluster.copy(1).epoch() != 0);
+
+        cluster.host(1).crashAfterDiskOperations(operations);
+        cluster.world.runUntil(() -> !cluster.host(1).isUp());
+        cluster.start(1);
+
+        ReturningNodes.await(cluster, 1);
+        assertThat(ReturningNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("orders", List.of(keyIn(0), keyIn(1))));
+    }
+
+    static IntStream diskOperations() {
+        return IntStream.range(0, 50);
+    }
+
+    @Test
+    void aReplicaWhoseLostChangesAreDamagedStaysAndStatusSaysSo() throws IOException {
+        cluster.kill(0);
+        cluster.writeNoise("orders", 500);
+        int leader = cluster.node(1).shards().get(0).replica().leader();
+        cluster.await(cluster.node(leader).shards().get(0).submit(new Command.Seal(true)));
+        cluster.runFor(5_000);
+        writeWithoutNodeZero();
+        String file = cluster.host(1).disk().list("history.0.").get(0);
+        cluster.host(1).disk().flipBit(file, cluster.readFile(1, file).length() / 2);
+        Bytes damaged = cluster.readFile(1, file);
+        cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
+
+        cluster.start(1);
+        cluster.runFor(60_000);
+
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.contains("node 1, which sets shard 0 aside") && problem.contains("damaged"));
+        assertThat(cluster.readFile(1, file)).isEqualTo(damaged);
+        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
     }
 
     @Test
@@ -383,9 +278,9 @@ class ConsentTest {
                 .isEqualTo(id);
 
         cluster.start(1);
-        StoppedNodes.await(cluster, 1);
+        ReturningNodes.await(cluster, 1);
 
-        assertThat(StoppedNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("payroll", List.of("salary")));
+        assertThat(ReturningNodes.salvage(cluster, 1).keys()).isEqualTo(Map.of("payroll", List.of("salary")));
     }
 
     @Test
@@ -393,35 +288,36 @@ class ConsentTest {
         writeWithoutNodeZero("Qz7#kW2$", "hidden");
         SimDisk disk = cluster.host(1).disk();
         cluster.host(1).restart();
-        LeftOutFolder.requireWholeJournal(disk);
+        assertThat(StoredLog.areCutShort(disk)).isFalse();
 
         disk.flipBit("journal-0", new String(cluster.readFile(1, "journal-0").copy(), ISO_8859_1).indexOf("Qz7#kW2$"));
 
-        assertThatThrownBy(() -> LeftOutFolder.requireWholeJournal(disk)).hasMessageContaining("damaged");
+        assertThat(StoredLog.areCutShort(disk)).isTrue();
     }
 
     @Test
-    void theClusterTellsOfANodeThatWaitsForItUntilThatHasRejoined() {
+    void theClusterNamesTheFilesUntilTheyAreDeleted() {
         writeWithoutNodeZero("lost");
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
         cluster.start(1);
         cluster.start(2);
-        StoppedNodes.await(cluster, 1, 2);
+        ReturningNodes.await(cluster, 1, 2);
+        cluster.kill(1);
+        cluster.start(1);
 
-        assertThat(cluster.status().problems())
-                .filteredOn(problem -> problem.contains("braid node salvage"))
-                .hasSize(2);
+        String file = ReturningNodes.filesOn(cluster, 1).get(0);
+        assertThat(cluster.awaitStatus(ClusterStatus::healthy).problems())
+                .hasSize(2)
+                .allMatch(problem -> problem.contains(file) && problem.contains("braid node salvage"));
         assertThat(cluster.await(cluster.client.call(new Diagnose())).findings())
-                .filteredOn(finding -> finding.subject().startsWith("node "))
-                .extracting(Finding::ailment)
-                .containsExactly(Ailment.AWAITS_CONSENT, Ailment.AWAITS_CONSENT);
-        assertThat(waitingByTheMetric()).isEqualTo(2);
+                .filteredOn(finding -> finding.ailment() == Ailment.LOST_CHANGES)
+                .extracting(Finding::subject)
+                .containsExactly("node 1", "node 2");
+        assertThat(filesByTheMetric()).isEqualTo(1);
 
-        StoppedNodes.giveUp(cluster, 1, 2);
-        cluster.wipe(2);
-        cluster.start(2);
-        cluster.awaitStatus(ClusterStatus::healthy);
-        assertThat(waitingByTheMetric()).isZero();
+        ReturningNodes.deleteFiles(cluster, 1, 2);
+        cluster.awaitStatus(status -> status.problems().isEmpty());
+        assertThat(filesByTheMetric()).isZero();
     }
 
     /** To such a majority the survivor only seems dead. */
@@ -439,9 +335,9 @@ class ConsentTest {
 
         cluster.world.network().heal();
 
-        StoppedNodes.await(cluster, 1, 2);
+        ReturningNodes.await(cluster, 1, 2);
         assertThat(cluster.readAll("orders")).isEmpty();
-        assertThat(StoppedNodes.salvage(cluster, 2).keys()).isEqualTo(Map.of("orders", List.of("late")));
+        assertThat(ReturningNodes.salvage(cluster, 2).keys()).isEqualTo(Map.of("orders", List.of("late")));
     }
 
     @Test
@@ -459,8 +355,8 @@ class ConsentTest {
 
         cluster.start(1);
 
-        StoppedNodes.await(cluster, 1);
-        assertThat(StoppedNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
+        ReturningNodes.await(cluster, 1);
+        assertThat(ReturningNodes.salvage(cluster, 1).records()).containsExactly("setting retention = 2d");
     }
 
     private String sealedFile() {
@@ -471,9 +367,9 @@ class ConsentTest {
         return cluster.host(0).disk().list("history.0.").get(0);
     }
 
-    private long waitingByTheMetric() {
-        return cluster.node(0).context().counters().read().stream()
-                .filter(counter -> counter.name().equals("nodes_awaiting_consent"))
+    private long filesByTheMetric() {
+        return cluster.node(1).context().counters().read().stream()
+                .filter(counter -> counter.name().equals("lost_files"))
                 .findAny()
                 .orElseThrow()
                 .value();
