@@ -256,6 +256,7 @@ class LostFilesTest {
         cluster.await(ForcedRecovery.ofAll(cluster.connect(0).admin()));
 
         cluster.start(1);
+        cluster.start(2);
         cluster.runFor(60_000);
 
         assertThat(cluster.status().problems())
