@@ -1,5 +1,7 @@
 package braid.client;
 
+import java.util.Set;
+import braid.model.BraidException;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
@@ -43,11 +45,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Manages tables, feeds and nodes. Each call is retried through passing failures until the client's timeout, and takes
- * effect at most once. One that has timed out never takes effect after a later call about the same feed, node or settings.
+ * effect at most once. The outcome of one that has timed out is unknown. It never takes effect after a later call
+ * about the same feed, node or settings, and the catalog takes it up for only about a minute.
  */
 public final class Admin {
     /** Asks for the default number of streams: a third of the cluster's shards, and at most one a partition. */
     public static final int DEFAULT_STREAMS = 0;
+
+    private static final Set<ErrorCode> UNANSWERED = Set.of(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.TIMED_OUT);
 
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
@@ -111,7 +116,7 @@ public final class Admin {
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */
     public CompletableFuture<Void> dropFeed(String name) {
         return client.describe(name)
-                .thenCompose(feed -> callIfWanted(new DropFeed(feed.id())))
+                .thenCompose(feed -> once(ticket -> new DropFeed(feed.id(), ticket)))
                 .thenAccept(done -> {});
     }
 
@@ -269,11 +274,28 @@ public final class Admin {
     }
 
     <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
-        return client.call(new GetTicket()).thenCompose(ticket -> callIfWanted(request.apply(ticket.number())));
+        return once(request, client.deadlineMicros());
+    }
+
+    /** A request whose ticket has expired was not made and never will be, so it takes a new one. */
+    private <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request, long deadline) {
+        return client.call(new GetTicket())
+                .thenCompose(ticket -> callIfWanted(request.apply(ticket.number())))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FENCED) && !client.hasPassed(deadline)
+                        ? once(request, deadline)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private <R extends Message> CompletableFuture<R> callIfWanted(Request<R> request) {
-        return stillWanted.get().thenCompose(wanted -> client.call(request));
+        return stillWanted.get().thenCompose(wanted -> client.call(request).exceptionallyCompose(Admin::inDoubt));
+    }
+
+    private static <R> CompletableFuture<R> inDoubt(Throwable error) {
+        if (Futures.cause(error) instanceof BraidException why && UNANSWERED.contains(why.code())) {
+            String message = why.getMessage() + " The outcome is unknown: repeat the request until it is answered.";
+            return CompletableFuture.failedFuture(new BraidException(why.code(), message, why.retryAfterMillis()));
+        }
+        return CompletableFuture.failedFuture(error);
     }
 
     private static @Nullable Long millisOf(@Nullable Duration duration) {

@@ -1,5 +1,9 @@
 package braid.client;
 
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.protocol.SecurityProtocol.Revoked;
+import java.util.function.Consumer;
 import static braid.protocol.Arguments.require;
 
 import braid.host.tls.Secrets;
@@ -38,8 +42,35 @@ public final class Tokens {
         return client.call(new ListTokens()).thenApply(TokenList::tokens);
     }
 
-    /** Ends a token for good. Each node closes its connections as soon as it hears. */
+    /**
+     * Ends a token for good, and completes once no node serves it. While a node is down or cut off, that takes a minute,
+     * whatever the client's timeout.
+     */
     public CompletableFuture<Void> revoke(String name) {
-        return client.admin().once(ticket -> new RevokeToken(ticket, name)).thenAccept(done -> {});
+        return revoke(name, unconfirmed -> {});
+    }
+
+    /** Does the same, and every few seconds passes on the nodes that it waits for, on the client's own thread. */
+    public CompletableFuture<Void> revoke(String name, Consumer<List<Integer>> onWait) {
+        return askToRevoke(name).thenCompose(revoked -> awaitAll(name, revoked.unconfirmed(), onWait));
+    }
+
+    private CompletableFuture<Revoked> askToRevoke(String name) {
+        return client.admin().once(ticket -> new RevokeToken(ticket, name));
+    }
+
+    private CompletableFuture<Void> awaitAll(String name, List<Integer> unconfirmed, Consumer<List<Integer>> onWait) {
+        if (unconfirmed.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        onWait.accept(unconfirmed);
+        return askToRevoke(name)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof BraidException why
+                        ? Futures.refused(
+                                why.code(),
+                                "Token '%s' is revoked, but the nodes %s may serve it for up to a minute. The wait for them has failed: %s"
+                                        .formatted(name, unconfirmed, why.getMessage()))
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(revoked -> awaitAll(name, revoked.unconfirmed(), onWait));
     }
 }

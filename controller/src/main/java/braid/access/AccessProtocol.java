@@ -8,7 +8,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes tell one another about tokens and certificates. Tags 202 to 205. */
+/** What nodes tell one another about tokens and certificates. Tags 202 to 205, and 1150 to 1159. */
 public final class AccessProtocol implements Vocabulary.Protocol {
     /** Records the hash of the first token that a node has in its folder. */
     @Tag(202)
@@ -27,6 +27,10 @@ public final class AccessProtocol implements Vocabulary.Protocol {
             return Catalog.SHARD;
         }
     }
+
+    /** Fails unless the node now refuses the tokens with these hashes. */
+    @Tag(1150)
+    record ConfirmRevoked(List<String> hashes) implements Request<Done> {}
 
     /** Fails unless the node's data folder has the {@link RecoveryPermit} with this hash. */
     @Tag(205)

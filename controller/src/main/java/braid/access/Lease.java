@@ -9,10 +9,14 @@ import java.util.function.Consumer;
 
 /**
  * Bounds how long a node serves tokens by a copy of the catalog that may lack their revocation. It lasts from the moment
- * at which the node last asked for the present catalog and got it.
+ * at which the node last asked for the present catalog, and found itself a member there.
  */
 final class Lease {
     private static final long LIFE_MICROS = 60_000_000;
+
+    /** Another node counts this long, which allows for a slower clock and for the ending of links. */
+    static final long SURELY_OVER_MICROS = LIFE_MICROS + 2_000_000;
+
     private static final long RENEW_AFTER_MICROS = 20_000_000;
     private static final long LOOK_MICROS = 500_000;
 
@@ -48,7 +52,11 @@ final class Lease {
         long now = context.loop().nowMicros();
         if (!renewing && now - askedAt >= RENEW_AFTER_MICROS) {
             renewing = true;
-            CompletableFuture<?> renewal = context.catalog().refresh().thenRun(() -> askedAt = now);
+            CompletableFuture<?> renewal = context.catalog().refresh().thenRun(() -> {
+                if (context.catalog().members().stream().anyMatch(member -> member.node() == context.self())) {
+                    askedAt = now;
+                }
+            });
             Futures.whenDone(context.loop(), renewal, done -> renewing = false, refusal -> renewing = false);
         }
     }

@@ -145,14 +145,6 @@ final class Rights {
                         .formatted(token.name(), right, name));
     }
 
-    /** Refuses a request that gave only a number, from which the token must not learn a name that it may not see. */
-    static BraidException forbiddenById(Token token, Level level, String name) {
-        return token.may(Level.SEE, name)
-                ? forbidden(token, level, name)
-                : new BraidException(
-                        ErrorCode.FORBIDDEN, "Token '" + token.name() + "' has no right on that table or feed.");
-    }
-
     static void require(Token token, Level level, String name) {
         if (!token.may(level, name)) {
             throw forbidden(token, level, name);
@@ -197,18 +189,25 @@ final class Rights {
         });
     }
 
-    /** A feed's id is never reused, and its name never changes, so an old copy of the catalog gives no wrong answer. */
+    /**
+     * A feed's id is never reused, and its name never changes, so an old copy of the catalog gives no wrong answer. A feed
+     * that the token may not see is refused like one that does not exist.
+     */
     private <M> void onFeed(Level level, Class<M> type, ToIntFunction<M> feedId) {
         rules.put(
                 type,
                 (token, message) -> token.mayEverywhere(level)
                         ? CompletableFuture.completedFuture(null)
-                        : catalog.requireFeed(feedId.applyAsInt(type.cast(message)))
-                                .thenApply(Feed::name)
-                                .thenAccept(name -> {
-                                    if (!token.may(level, name)) {
-                                        throw forbiddenById(token, level, name);
-                                    }
-                                }));
+                        : requireVisible(token, feedId.applyAsInt(type.cast(message)))
+                                .thenAccept(feed -> require(token, level, feed.name())));
+    }
+
+    private CompletableFuture<Feed> requireVisible(Token token, int id) {
+        return catalog.require(
+                copy -> {
+                    Feed feed = copy.feed(id);
+                    return feed != null && token.may(Level.SEE, feed.name()) ? feed : null;
+                },
+                "feed with id " + id + " that this token may see; it may have been dropped");
     }
 }

@@ -1,5 +1,6 @@
 package braid.access;
 
+import braid.protocol.SecurityProtocol.Revoked;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Link;
@@ -91,7 +92,9 @@ final class TokenGuard implements Access {
 
     @Override
     public void manageWith(Editor editor) {
-        tokens.serve(editor);
+        Revocations revocations = new Revocations(context);
+        revocations.serve(editor);
+        tokens.serve(editor, revocations);
         tokens.declareFirst(context);
         certificates.serve(editor, certificate);
     }
@@ -135,6 +138,9 @@ final class TokenGuard implements Access {
             return;
         }
         Client client = clientOf(link);
+        if (hasResigned(link, client.token)) {
+            return;
+        }
         CompletableFuture<Void> check = check(link, client.token, message);
         if (check.isDone() && !check.isCompletedExceptionally()) {
             handler.accept(message instanceof Write write ? client.writes.screen(link, write) : message);
@@ -168,11 +174,14 @@ final class TokenGuard implements Access {
             return handler.apply(request);
         }
         resigning.add(link);
-        return handler.apply(request).whenComplete((reply, refusal) -> {
-            if (isValid(token.hash())) {
-                resigning.remove(link);
-            }
-        });
+        return handler.apply(request).whenComplete((reply, refusal) -> context.loop().schedule(LAST_ANSWER_MICROS, () -> {
+            resigning.remove(link);
+            endRevoked();
+        }));
+    }
+
+    private boolean hasResigned(Link link, Token token) {
+        return resigning.contains(link) && !isValid(token.hash());
     }
 
     @Override
@@ -196,7 +205,7 @@ final class TokenGuard implements Access {
     }
 
     private CompletableFuture<Void> check(Link link, Token token, Message message) {
-        if (resigning.contains(link) && !isValid(token.hash())) {
+        if (hasResigned(link, token)) {
             return CompletableFuture.failedFuture(revoked(token));
         }
         BraidException doubt = lease.isHeld() ? tokens.suspensionOf(token) : lease.lapsed();
@@ -319,11 +328,10 @@ final class TokenGuard implements Access {
             if (validByHash.computeIfAbsent(client.token.hash(), this::isValid)) {
                 return;
             }
-            BraidException why = revoked(client.token);
             if (resigning.contains(link)) {
-                context.loop().schedule(LAST_ANSWER_MICROS, () -> link.refuse(why));
+                link.sendOnly(message -> message instanceof Revoked || message instanceof Failure);
             } else {
-                link.refuse(why);
+                link.refuse(revoked(client.token));
             }
         });
     }

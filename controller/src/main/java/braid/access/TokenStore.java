@@ -56,7 +56,7 @@ final class TokenStore {
         this.suspension = suspension;
     }
 
-    void serve(Editor editor) {
+    void serve(Editor editor, Revocations revocations) {
         suspension.serve(editor, () -> all().stream().map(Token::name).collect(Collectors.toSet()));
         editor.serve(
                 CreateToken.class,
@@ -65,7 +65,8 @@ final class TokenStore {
         editor.serve(
                 RevokeToken.class,
                 request -> editor.orderUrgently(
-                        subject(request.name()), request.ticket(), draft -> revoke(draft, request.name())));
+                        subject(request.name()), request.ticket(), draft -> revoke(draft, request.name()))
+                        .thenCompose(done -> revocations.spread(hashesOf(request.name()))));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
         editor.serve(DeclareFirstToken.class, first -> editor.edit(draft -> draft.put(FIRST, first.node(), first)));
         editor.whileLeading(FORGETTING_MICROS, () -> forgetRevoked(editor));
@@ -190,6 +191,10 @@ final class TokenStore {
         named.stream()
                 .filter(token -> !token.revoked())
                 .forEach(token -> draft.put(TOKEN, token.hash(), token.asRevoked()));
+    }
+
+    private List<String> hashesOf(String name) {
+        return all().stream().filter(token -> token.name().equals(name)).map(Token::hash).toList();
     }
 
     private static String subject(String name) {

@@ -98,7 +98,7 @@ final class WriteAuthorizer {
                 int table = PartitionIds.table(in.readVarint());
                 BraidException refusal = refusalOf(table);
                 if (refusal != null) {
-                    return catalog.table(table) == null ? batch.unknownTable(table) : refusal;
+                    return refusal.code() == ErrorCode.UNAVAILABLE ? batch.unknownTable(table) : refusal;
                 }
             }
             return null;
@@ -116,11 +116,11 @@ final class WriteAuthorizer {
             return null;
         }
         Table table = catalog.table(tableId);
-        if (table == null) {
+        if (table == null || !token.may(Level.SEE, table.name())) { // Nobody can count hidden tables by their ids.
             return new BraidException(ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
         }
         if (!token.may(Level.WRITE, table.name())) {
-            return Rights.forbiddenById(token, Level.WRITE, table.name());
+            return Rights.forbidden(token, Level.WRITE, table.name());
         }
         allowed.set(tableId);
         return null;

@@ -84,12 +84,17 @@ public final class Editor {
         this.orders = new RequestOrdering(
                 catalog, () -> shards.led(Catalog.SHARD).replica().lastStamp());
         serve(GetTicket.class, get -> ticket().thenApply(Ticket::new));
+        whileLeading(RequestOrdering.LOOK_MICROS, () -> {
+            orders.look();
+            return completedFuture(null);
+        });
         shards.observe(new Shards.Observer() {
             @Override
             public void onLeadership(Shard shard, boolean leading) {
                 copyFrom(shard);
                 if (leading && shard.id() == Catalog.SHARD) {
                     restatement = null;
+                    orders.forgetAges();
                     leadingJobs.forEach(Editor.this::attempt);
                 }
             }

@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.catalog.Catalog;
@@ -14,11 +15,16 @@ import java.util.function.LongSupplier;
 /**
  * Keeps an operator's request from taking effect after a later one about the same subject, as when a copy of it has
  * waited in a paused node. A request carries a ticket, which is the stamp of an entry of the catalog's log, so tickets
- * rise whatever the clocks say. The catalog keeps the last ticket of each recent subject. For use within a change.
+ * rise whatever the clocks say. The catalog keeps the last ticket of each recent subject. A ticket also expires, once
+ * the leader has known it for a minute by its own stopwatch. For use within a change.
  */
 public final class RequestOrdering {
     /** A request that is older than the last orders about so many subjects counts as overtaken. */
     public static final int MOST_SUBJECTS = 256;
+
+    static final long LOOK_MICROS = 1_000_000;
+
+    private static final int LOOKS_A_TICKET_LASTS = 60;
 
     private static final Kind<Book> BOOK = new Kind<>("orders/", Book.class);
 
@@ -29,6 +35,11 @@ public final class RequestOrdering {
 
     private final Catalog catalog;
     private final LongSupplier lastStamp;
+
+    /** The last stamp at each of the last looks of this leadership, the oldest first. */
+    private final ArrayDeque<Long> looks = new ArrayDeque<>();
+
+    private long expiredThrough = Long.MIN_VALUE;
 
     RequestOrdering(Catalog catalog, LongSupplier lastStamp) {
         this.catalog = catalog;
@@ -49,13 +60,36 @@ public final class RequestOrdering {
         note(draft, subject, ticket);
     }
 
-    /** Refuses a filled-in draft if a later order has come first. One that changes nothing may be a repeat, and passes. */
+    /** Refuses a filled-in draft if a later order has come first, or its ticket has expired. One that changes nothing may be a repeat, and passes. */
     public void check(Draft draft, String subject, long ticket) {
         if (!draft.puts().isEmpty() && ticket < lastOf(subject)) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "A later request about %s has overtaken this one. Look at it again.".formatted(subject));
         }
+        checkAge(draft, ticket);
+    }
+
+    /** Refuses a filled-in draft whose ticket has expired. */
+    public void checkAge(Draft draft, long ticket) {
+        if (!draft.puts().isEmpty() && ticket <= expiredThrough) {
+            throw new BraidException(
+                    ErrorCode.FENCED, "The request took over a minute to arrive, and has changed nothing. Repeat it.");
+        }
+    }
+
+    /** To be called on the leader, with pauses of {@link #LOOK_MICROS}. */
+    void look() {
+        looks.add(lastStamp.getAsLong());
+        if (looks.size() > LOOKS_A_TICKET_LASTS) {
+            expiredThrough = looks.remove();
+        }
+    }
+
+    /** A new leadership may follow a recovery, after which tickets can be lower than stamps that this node has seen. */
+    void forgetAges() {
+        looks.clear();
+        expiredThrough = Long.MIN_VALUE;
     }
 
     /** Returns the highest ticket that is kept with its subject, or 0. */

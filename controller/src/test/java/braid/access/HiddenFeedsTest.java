@@ -1,5 +1,9 @@
 package braid.access;
 
+import braid.model.BraidException;
+import java.util.stream.IntStream;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -121,7 +125,7 @@ final class HiddenFeedsTest {
     }
 
     @Test
-    void norItsKafkaGroup() {
+    void anOwnersTokenWithNoRightOnTheTopicCannotUseItsKafkaGroup() {
         KafkaGroup made = world.await(make(holderOf("a", "team", Level.READ, "wages"), withOffsetsIn("wages")));
 
         BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
@@ -219,7 +223,7 @@ final class HiddenFeedsTest {
         BraidClient stranger = readerOf("orders");
 
         assertThatThrownBy(() -> world.await(stranger.call(new FindOffset(wages, 0, Goal.LATEST, 0))))
-                .hasMessageContaining("no right")
+                .hasMessageContaining("that this token may see")
                 .hasMessageNotContaining("wages");
     }
 
@@ -230,7 +234,7 @@ final class HiddenFeedsTest {
         int wages = world.await(admin.describe("wages")).id();
 
         assertThat(RightsTest.requests().stream()
-                        .filter(type -> !isForbidden(nobody.call(sampleOf(type, wages))))
+                        .filter(type -> !refusalOf(nobody.call(sampleOf(type, wages))).matches("FORBIDDEN.*|NOT_FOUND.*that this token may see.*"))
                         .map(Class::getSimpleName))
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
@@ -246,6 +250,22 @@ final class HiddenFeedsTest {
                         "Produce",
                         "ListFeeds",
                         "ListGroups");
+    }
+
+    @Test
+    void noRequestOrWriteTellsAHiddenNumberFromOneThatIsNotInUse() {
+        BraidClient stranger = holderOf("stranger", "stranger", Level.ADMIN, "orders");
+        int wages = world.await(admin.describe("wages")).id();
+
+        for (Class<?> type : RightsTest.requests()) {
+            assertThat(refusalOf(stranger.call(sampleOf(type, wages)))).as(type.getSimpleName()).isEqualTo(refusalOf(stranger.call(sampleOf(type, wages + 1))));
+        }
+        List<String> verdicts = IntStream.of(wages, wages + 1)
+                .mapToObj(table -> (ProducerBatch) requireNonNull(valueOf(ProducerBatch.class, table)))
+                .map(batch -> world.await(stranger.call(new Produce(0, List.of(batch)))))
+                .map(produced -> produced.outcomes().toString().replaceAll("\\d+", ""))
+                .toList();
+        assertThat(verdicts.get(0)).contains("has not heard of table").isEqualTo(verdicts.get(1));
     }
 
     @Test
@@ -328,6 +348,13 @@ final class HiddenFeedsTest {
                 .token(token)
                 .loop(host.loop(), host.network())
                 .build();
+    }
+
+    /** Returns the code and the message without its numbers, or nothing for an answer. */
+    private String refusalOf(CompletableFuture<?> result) {
+        return world.await(result.handle((value, failure) -> failure != null && Futures.cause(failure) instanceof BraidException why
+                ? why.code() + " " + why.getMessage().replaceAll("\\d+", "")
+                : ""));
     }
 
     private boolean isForbidden(CompletableFuture<?> result) {

@@ -1,5 +1,11 @@
 package braid.access;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Random;
+import java.util.stream.IntStream;
+import braid.model.Feed;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -60,19 +66,54 @@ final class LaggingNodeTest {
     void aNodeThatMissedARevocationActsOnItWhenItIsBack() {
         BraidClient leaver = connect(3, create("leaver"));
         cutOff();
-        world.await(admin.tokens().revoke("leaver"));
+        CompletableFuture<Void> revoked = revokeUnconfirmed(admin);
         assertThat(outcome(leaver.call(new WhoAmI()))).isEqualTo("OK");
 
         world.network().heal();
         world.runFor(Duration.ofSeconds(3));
+        assertThat(revoked).isCompleted();
         assertThat(outcome(leaver.call(new WhoAmI()))).isEqualTo("UNAUTHENTICATED");
+    }
+
+    /** Node 3 may also be drained and removed while it is cut off. Any other node may be paused, the catalog's leader too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void noNodeServesATokenOnceItsRevocationHasReturned(int seed) {
+        Random random = new Random(seed);
+        world.await(admin.admin().createTable("orders", 10));
+        String secret = create("leaver");
+        world.runFor(Duration.ofSeconds(random.nextInt(40)));
+        cutOff();
+        if (seed % 3 == 0) {
+            world.await(admin.admin().removeByForce(3));
+        }
+        CompletableFuture<Void> revoked = admin.tokens().revoke("leaver");
+        world.runFor(random.nextLong(5_000_000));
+        SimHost paused = world.host("db" + random.nextInt(3));
+        paused.pause();
+        world.runFor(random.nextLong(10_000_000));
+        paused.resume();
+
+        world.runUntil(revoked::isDone, Duration.ofMinutes(2));
+        world.await(revoked);
+
+        List<CompletableFuture<Feed>> answers = IntStream.range(0, 4).mapToObj(node -> connect(node, secret).describe("orders")).toList();
+        assertThat(answers).map(this::outcome).doesNotContain("OK");
+    }
+
+    @Test
+    void aTokenThatRevokesItselfIsToldWhichNodesMayStillServeIt() {
+        BraidClient leaver = connect(0, create("leaver"));
+        cutOff();
+
+        assertThatThrownBy(() -> world.await(leaver.tokens().revoke("leaver"))).hasMessageContaining("is revoked, but the nodes [3] may serve it");
     }
 
     @Test
     void aRevokedAdminMakesNoTokenThroughANodeThatHasNotHeard() {
         BraidClient leaver = connect(3, create("leaver"));
         cutOff();
-        world.await(admin.tokens().revoke("leaver"));
+        var unused = revokeUnconfirmed(admin);
         CompletableFuture<String> backDoor = leaver.tokens().create("back-door", "leaver", EVERYTHING);
         world.runFor(Duration.ofSeconds(4));
         world.network().heal();
@@ -87,11 +128,12 @@ final class LaggingNodeTest {
         BraidClient leaver = connect(3, create("leaver"));
         world.runFor(Duration.ofMinutes(2));
         cutOff();
-        world.await(admin.tokens().revoke("leaver"));
+        CompletableFuture<Void> revoked = revokeUnconfirmed(admin);
         assertThat(outcome(leaver.describe("orders"))).isEqualTo("OK");
 
         world.runFor(Duration.ofMinutes(1));
         assertThat(outcome(leaver.describe("orders"))).isEqualTo("UNAVAILABLE");
+        assertThat(revoked).isCompleted();
         assertThat(outcome(connect(3, first).admin().status())).isEqualTo("OK");
 
         world.network().heal();
@@ -118,7 +160,7 @@ final class LaggingNodeTest {
         world.await(admin.admin().createTable("orders", 10));
         String leaver = create("leaver");
         world.host("db3").kill();
-        world.await(admin.tokens().revoke("leaver"));
+        var unused = revokeUnconfirmed(admin);
         cutOff();
         restart(3, first);
 
@@ -145,7 +187,7 @@ final class LaggingNodeTest {
         for (String other : List.of("db1", "db2", "db3")) {
             world.network().cut("db0", other);
         }
-        world.await(connect(1, first).tokens().revoke("leaver"));
+        var unused = revokeUnconfirmed(connect(1, first));
         List.of("db1", "db2", "db3").forEach(other -> world.network().cut("client", other));
         world.runFor(Duration.ofSeconds(5));
         List<Recovered> plan = List.of(world.await(leaver.admin().previewRecovery(Catalog.SHARD)));
@@ -196,6 +238,14 @@ final class LaggingNodeTest {
                 "",
                 NodeConfig.Policy.DEFAULT,
                 NodeConfig.Tuning.DEFAULT);
+    }
+
+    /** Returns once the catalog has the revocation, which then waits for a node. */
+    private CompletableFuture<Void> revokeUnconfirmed(BraidClient by) {
+        CompletableFuture<List<Integer>> waiting = new CompletableFuture<>();
+        CompletableFuture<Void> revoked = by.tokens().revoke("leaver", waiting::complete);
+        assertThat(world.await(waiting)).hasSize(1);
+        return revoked;
     }
 
     private String create(String name) {

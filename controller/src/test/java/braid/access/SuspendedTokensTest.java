@@ -1,5 +1,6 @@
 package braid.access;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -154,7 +155,7 @@ final class SuspendedTokensTest {
     @Test
     void aRecoveryOfTheCatalogFromANodeThatMissedARevocationDoesNotUndoIt() throws IOException {
         kill(0);
-        world.await(admin.tokens().revoke("leaver"));
+        revokeWithoutNodeZero(first, "leaver");
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
@@ -187,7 +188,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        world.await(connect(stayer).tokens().revoke(token));
+        revokeWithoutNodeZero(stayer, token);
         world.runFor(Duration.ofMinutes(minutes));
         List<Throwable> stops = new ArrayList<>();
         IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
@@ -214,7 +215,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        world.await(connect(first).tokens().revoke("leaver"));
+        revokeWithoutNodeZero(first, "leaver");
         List<Throwable> stops = new ArrayList<>();
         IntStream.of(1, 2).forEach(node -> host(node).onFailure(stops::add));
         start(0);
@@ -279,6 +280,15 @@ final class SuspendedTokensTest {
             file.write(0, Bytes.utf8(text));
         }
         world.runFor(Duration.ofSeconds(2));
+    }
+
+    /** Gives up the wait for that node once the catalog has the revocation. */
+    private void revokeWithoutNodeZero(String secret, String name) {
+        BraidClient client = connect(secret);
+        CompletableFuture<List<Integer>> waiting = new CompletableFuture<>();
+        var unused = client.tokens().revoke(name, waiting::complete);
+        assertThat(world.await(waiting)).containsExactly(0);
+        client.abort();
     }
 
     private List<SimDisk.Image> backUp() {

@@ -58,6 +58,7 @@ public final class Link {
     private @Nullable Connection connection;
     private @Nullable Hello remote;
     private @Nullable BraidException closed;
+    private Predicate<Message> maySend = message -> true;
     private boolean doomed;
     private boolean turnedAway;
     private boolean hasSpoken;
@@ -215,6 +216,11 @@ public final class Link {
         close(reason);
     }
 
+    /** Drops all other messages and replies from now on, for a link that is to close after a last answer. */
+    public void sendOnly(Predicate<Message> wanted) {
+        maySend = wanted;
+    }
+
     /** Hears nothing more, and refuses the link once the reason, or the failure to find one, is known. */
     public void refuseWhenKnown(CompletableFuture<BraidException> reason) {
         doomed = true;
@@ -317,7 +323,7 @@ public final class Link {
     }
 
     private void send(long call, Message message) {
-        if (closed == null) {
+        if (closed == null && maySend.test(message)) {
             sent++;
             liveness.beforeSend();
             requireNonNull(connection).send(new Envelope(call, message));

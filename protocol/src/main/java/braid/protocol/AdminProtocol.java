@@ -53,7 +53,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     public record Feeds(List<Feed> feeds) implements Message {}
 
     @Tag(127)
-    public record DropFeed(int feed) implements Request<Done> {}
+    public record DropFeed(int feed, long ticket) implements Request<Done> {}
 
     /** Gives a feed a new layout, or with {@code preview} only says what that would be. */
     @Tag(128)

@@ -8,7 +8,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** Tokens. Tags 230 to 249. A secret travels only in a greeting; these messages have its hash. All are safe to repeat. */
+/** Tokens. Tags 230 to 249, and 1140 to 1149. A secret travels only in a greeting; these messages have its hash. All are safe to repeat. */
 public final class SecurityProtocol implements Vocabulary.Protocol {
     /** Asks which token this connection has shown. */
     @Tag(230)
@@ -28,5 +28,9 @@ public final class SecurityProtocol implements Vocabulary.Protocol {
     public record TokenList(List<Token> tokens) implements Message {}
 
     @Tag(235)
-    public record RevokeToken(long ticket, String name) implements Request<Done> {}
+    public record RevokeToken(long ticket, String name) implements Request<Revoked> {}
+
+    /** The revocation is committed, but these nodes may still serve the token. A repeat of the request asks them again. */
+    @Tag(1140)
+    public record Revoked(List<Integer> unconfirmed) implements Message {}
 }

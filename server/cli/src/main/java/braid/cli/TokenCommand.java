@@ -1,5 +1,7 @@
 package braid.cli;
 
+import java.util.Set;
+import java.util.HashSet;
 import braid.client.BraidClient;
 import braid.host.tls.Secrets;
 import braid.model.BraidException;
@@ -123,7 +125,10 @@ final class TokenCommand {
 
     @Command(
             name = "revoke",
-            description = "End a token for good, and every connection that uses it. Its groups stay.",
+            description = {
+                "End a token for good, and every connection that uses it. Its groups stay.",
+                "This returns once no node serves it, which takes a minute while a node is down or cut off."
+            },
             footer = "  braid token revoke search")
     static final class Revoke extends ClientCommand {
         @Parameters(paramLabel = "NAME", description = "The token's name.")
@@ -131,7 +136,13 @@ final class TokenCommand {
 
         @Override
         void run(BraidClient client) {
-            client.await(client.tokens().revoke(name));
+            Set<List<Integer>> said = new HashSet<>();
+            client.await(client.tokens().revoke(name, unconfirmed -> {
+                if (said.add(unconfirmed)) {
+                    terminal().err().println("The nodes " + unconfirmed + " do not answer, and may still serve the token. Waiting for up to a minute.");
+                    terminal().err().flush();
+                }
+            }));
             output().print(new Revoked(name), "Token '" + name + "' is revoked.");
         }
     }

@@ -5,6 +5,7 @@ import static braid.cli.SecuredCluster.assertRefused;
 import static braid.model.ErrorCode.ALREADY_EXISTS;
 import static braid.model.ErrorCode.CONFLICT;
 import static braid.model.ErrorCode.FORBIDDEN;
+import static braid.model.ErrorCode.NOT_FOUND;
 import static braid.model.ErrorCode.INVALID_ARGUMENT;
 import static braid.model.ErrorCode.UNAUTHENTICATED;
 import static braid.model.ErrorCode.UNAVAILABLE;
@@ -157,7 +158,7 @@ final class NativeSecurityTest extends SecuredFixture {
             // Again and again, since a node that has only just heard of the token asks for a new connection.
             loop.execute(() -> loop.every(
                     200_000, () -> links.dial(cluster.nodes.address(0)).send(subscribe)));
-            assertRefused(FORBIDDEN, "no right on that table or feed", first::join);
+            assertRefused(NOT_FOUND, "that this token may see", first::join);
         }
     }
 

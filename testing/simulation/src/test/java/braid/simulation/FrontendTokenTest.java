@@ -188,7 +188,7 @@ final class FrontendTokenTest {
         assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
     }
 
-    @ExpectedToFail
+    @Test
     void aHiddenFeedsNumberIsRefusedLikeOneThatIsNotInUse() {
         int hidden = world.await(admin.admin().createTable("wages", 1)).id();
         String secret = world.await(
@@ -201,21 +201,23 @@ final class FrontendTokenTest {
 
         List<String> refusals = Stream.of(hidden, hidden + 1)
                 .map(feed -> catchThrowable(() -> world.await(stranger.call(new FindOffset(feed, 0, Goal.LATEST, 0)))))
-                .map(refusal -> ((BraidException) refusal).code().name())
+                .map(refusal -> ((BraidException) refusal).code() + refusal.getMessage().replaceAll("\\d+", ""))
                 .toList();
 
-        assertThat(refusals.get(0)).as(ExpectedToFail.SYMPTOM).isEqualTo(refusals.get(1));
+        assertThat(refusals.get(0)).isEqualTo(refusals.get(1));
     }
 
-    @ExpectedToFail
-    void aRevokedTokenIsRefusedAtOnceByANodeThatIsCutOff() {
+    @Test
+    void aNodeThatIsCutOffRefusesATokenOnceItsRevocationHasReturned() {
         world.await(admin.admin().createTable("orders", 1));
         String secret =
                 world.await(admin.tokens().create("leaver", "leaver", List.of(new Right(Right.Level.READ, "*"))));
         world.runFor(Duration.ofSeconds(1));
         List.of("node0", "node1").forEach(peer -> world.network().cut("node2", peer));
         world.runFor(Duration.ofSeconds(5));
-        world.await(admin.tokens().revoke("leaver"));
+        var revoked = admin.tokens().revoke("leaver");
+        world.runUntil(revoked::isDone, Duration.ofSeconds(65));
+        assertThat(revoked).isCompleted();
 
         var described = BraidClient.builder()
                 .servers(SimNode.addressOf(2))
@@ -225,10 +227,10 @@ final class FrontendTokenTest {
                 .describe("orders");
         world.runUntil(described::isDone);
 
-        assertThat(described).as(ExpectedToFail.SYMPTOM).isCompletedExceptionally();
+        assertThat(described).isCompletedExceptionally();
     }
 
-    @ExpectedToFail
+    @Test
     void aTokenThatHasRevokedItselfReadsNoLaterChange() {
         world.await(admin.admin().createTable("orders", 1));
         String secret =
@@ -254,7 +256,7 @@ final class FrontendTokenTest {
             return false;
         }));
         assertThat(end).hasMessageContaining("was revoked");
-        assertThat(got).as(ExpectedToFail.SYMPTOM).isEmpty();
+        assertThat(got).isEmpty();
     }
 
     @ExpectedToFail

@@ -1,5 +1,10 @@
 package braid.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Set;
+import java.time.Duration;
+import braid.client.BraidClient;
+import braid.testing.SimHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -48,7 +53,7 @@ final class LateAdminRequestsTest extends Story {
         assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
     }
 
-    @ExpectedToFail
+    @Test
     void aRequestThatHasTimedOutTakesNoEffectLater() {
         List<Request<?>> withheld = new ArrayList<>();
         network.intercept((from, to, envelope, wire) -> {
@@ -60,19 +65,41 @@ final class LateAdminRequestsTest extends Story {
         });
         var dropped = admin.dropFeed("billing");
         pass(180);
-        assertThat(dropped).isCompletedExceptionally();
+        assertThatThrownBy(() -> world.await(dropped)).hasMessageContaining("The outcome is unknown");
         network.intercept(null);
 
         world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
 
         assertThat(world.await(admin.list()).stream().map(Feed::name))
-                .as(ExpectedToFail.SYMPTOM)
                 .contains("billing");
+    }
+
+    @Test
+    void aCallThatOutlastsItsTicketTakesAnother() {
+        List<Long> tickets = new ArrayList<>();
+        long until = world.nowMicros() + 90_000_000;
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DropFeed drop) {
+                tickets.add(drop.ticket());
+            }
+            if (!(envelope.message() instanceof DropFeed) || world.nowMicros() > until) {
+                wire.accept(envelope, 0);
+            }
+        });
+        SimHost host = cluster.newHost("patient");
+        BraidClient patient = BraidClient.builder().servers(SimNode.addressOf(0)).timeout(Duration.ofMinutes(3)).loop(host.loop(), host.network()).build();
+
+        var dropped = patient.admin().dropFeed("billing");
+        pass(120);
+
+        assertThat(dropped).isCompleted();
+        assertThat(Set.copyOf(tickets)).hasSize(2);
+        assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
     }
 
     /** No deadline could stop this one: it was in time, and only its answer is missing. */
     @ExpectedToFail
-    void norDoesOneThatWasInTheCatalogsLog() {
+    void aRequestThatTimedOutInTheCatalogsLogTakesNoEffectLater() {
         SimNode leader = leaderOf(Catalog.SHARD);
         List<SimNode> followers =
                 cluster.nodes.stream().filter(node -> node != leader).toList();
