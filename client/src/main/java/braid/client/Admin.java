@@ -1,9 +1,8 @@
 package braid.client;
 
-import java.util.Set;
-import braid.model.BraidException;
 import braid.link.Futures;
 import braid.link.Request;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
@@ -37,6 +36,7 @@ import braid.protocol.FoundingProtocol.InitCluster;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -52,7 +52,8 @@ public final class Admin {
     /** Asks for the default number of streams: a third of the cluster's shards, and at most one a partition. */
     public static final int DEFAULT_STREAMS = 0;
 
-    private static final Set<ErrorCode> UNANSWERED = Set.of(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.TIMED_OUT);
+    private static final Set<ErrorCode> UNANSWERED =
+            Set.of(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.TIMED_OUT);
 
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;

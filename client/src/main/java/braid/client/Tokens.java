@@ -1,20 +1,20 @@
 package braid.client;
 
-import braid.link.Futures;
-import braid.model.BraidException;
-import braid.protocol.SecurityProtocol.Revoked;
-import java.util.function.Consumer;
 import static braid.protocol.Arguments.require;
 
 import braid.host.tls.Secrets;
+import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.Right;
 import braid.model.Token;
 import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.ListTokens;
 import braid.protocol.SecurityProtocol.RevokeToken;
+import braid.protocol.SecurityProtocol.Revoked;
 import braid.protocol.SecurityProtocol.TokenList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Manages the tokens of a secured cluster. Needs the admin right on {@code *}. */
 public final class Tokens {

@@ -6,7 +6,6 @@ import braid.access.AccessProtocol.ConfirmRevoked;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.link.Futures;
-import braid.link.Link;
 import braid.link.LinkProtocol.Done;
 import braid.metadata.Editor;
 import braid.model.BraidException;
@@ -65,10 +64,14 @@ final class Revocations {
             }
         };
         for (int node : List.copyOf(spread.unconfirmed)) {
-            Futures.whenDone(context.loop(), context.peers().call(node, new ConfirmRevoked(hashes)), done -> {
-                spread.unconfirmed.remove(node);
-                check.run();
-            }, silent -> {});
+            Futures.whenDone(
+                    context.loop(),
+                    context.peers().call(node, new ConfirmRevoked(hashes)),
+                    done -> {
+                        spread.unconfirmed.remove(node);
+                        check.run();
+                    },
+                    silent -> {});
         }
         check.run();
         return Futures.within(context.loop(), ROUND_MICROS, everywhere, false)
@@ -78,7 +81,9 @@ final class Revocations {
     private Set<Integer> nodesThatMayServe() {
         Set<Integer> nodes = new TreeSet<>();
         catalog.members().forEach(member -> nodes.add(member.node()));
-        removedAt.keySet().stream().filter(node -> !isOver(removedAt.getOrDefault(node, 0L))).forEach(nodes::add);
+        removedAt.keySet().stream()
+                .filter(node -> !isOver(removedAt.getOrDefault(node, 0L)))
+                .forEach(nodes::add);
         return nodes;
     }
 
@@ -106,7 +111,8 @@ final class Revocations {
     private void noteRemovals() {
         Schema.Retired retired = catalog.get(Schema.RETIRED, "");
         if (retired != null) {
-            retired.nodes().forEach(node -> removedAt.putIfAbsent(node, context.loop().nowMicros()));
+            retired.nodes()
+                    .forEach(node -> removedAt.putIfAbsent(node, context.loop().nowMicros()));
         }
     }
 }

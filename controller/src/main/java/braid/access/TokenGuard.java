@@ -1,6 +1,5 @@
 package braid.access;
 
-import braid.protocol.SecurityProtocol.Revoked;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Link;
@@ -30,6 +29,7 @@ import braid.protocol.ReadProtocol.Subscribe;
 import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.Identity;
 import braid.protocol.SecurityProtocol.RevokeToken;
+import braid.protocol.SecurityProtocol.Revoked;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.WriteProtocol.Write;
 import braid.wire.Message;
@@ -174,10 +174,11 @@ final class TokenGuard implements Access {
             return handler.apply(request);
         }
         resigning.add(link);
-        return handler.apply(request).whenComplete((reply, refusal) -> context.loop().schedule(LAST_ANSWER_MICROS, () -> {
-            resigning.remove(link);
-            endRevoked();
-        }));
+        return handler.apply(request)
+                .whenComplete((reply, refusal) -> context.loop().schedule(LAST_ANSWER_MICROS, () -> {
+                    resigning.remove(link);
+                    endRevoked();
+                }));
     }
 
     private boolean hasResigned(Link link, Token token) {

@@ -65,7 +65,7 @@ final class TokenStore {
         editor.serve(
                 RevokeToken.class,
                 request -> editor.orderUrgently(
-                        subject(request.name()), request.ticket(), draft -> revoke(draft, request.name()))
+                                subject(request.name()), request.ticket(), draft -> revoke(draft, request.name()))
                         .thenCompose(done -> revocations.spread(hashesOf(request.name()))));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
         editor.serve(DeclareFirstToken.class, first -> editor.edit(draft -> draft.put(FIRST, first.node(), first)));
@@ -194,7 +194,10 @@ final class TokenStore {
     }
 
     private List<String> hashesOf(String name) {
-        return all().stream().filter(token -> token.name().equals(name)).map(Token::hash).toList();
+        return all().stream()
+                .filter(token -> token.name().equals(name))
+                .map(Token::hash)
+                .toList();
     }
 
     private static String subject(String name) {

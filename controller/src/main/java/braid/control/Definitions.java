@@ -82,10 +82,12 @@ final class Definitions {
         editor.serve(
                 CreateFeed.class,
                 request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
-        editor.serve(DropFeed.class, request -> editor.edit(draft -> {
-            drop(draft, request.feed());
-            editor.orders().checkAge(draft, request.ticket());
-        }));
+        editor.serve(
+                DropFeed.class,
+                request -> editor.edit(draft -> {
+                    drop(draft, request.feed());
+                    editor.orders().checkAge(draft, request.ticket());
+                }));
     }
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {

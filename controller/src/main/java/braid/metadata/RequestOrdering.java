@@ -1,12 +1,12 @@
 package braid.metadata;
 
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,5 @@
 package braid.access;
 
-import braid.model.BraidException;
-import java.util.stream.IntStream;
-import braid.protocol.KafkaProtocol.Produce;
-import braid.protocol.KafkaProtocol.ProducerBatch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +10,7 @@ import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.link.Request;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Right;
@@ -37,6 +34,8 @@ import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -48,6 +47,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,7 +234,8 @@ final class HiddenFeedsTest {
         int wages = world.await(admin.describe("wages")).id();
 
         assertThat(RightsTest.requests().stream()
-                        .filter(type -> !refusalOf(nobody.call(sampleOf(type, wages))).matches("FORBIDDEN.*|NOT_FOUND.*that this token may see.*"))
+                        .filter(type -> !refusalOf(nobody.call(sampleOf(type, wages)))
+                                .matches("FORBIDDEN.*|NOT_FOUND.*that this token may see.*"))
                         .map(Class::getSimpleName))
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
@@ -258,7 +259,9 @@ final class HiddenFeedsTest {
         int wages = world.await(admin.describe("wages")).id();
 
         for (Class<?> type : RightsTest.requests()) {
-            assertThat(refusalOf(stranger.call(sampleOf(type, wages)))).as(type.getSimpleName()).isEqualTo(refusalOf(stranger.call(sampleOf(type, wages + 1))));
+            assertThat(refusalOf(stranger.call(sampleOf(type, wages))))
+                    .as(type.getSimpleName())
+                    .isEqualTo(refusalOf(stranger.call(sampleOf(type, wages + 1))));
         }
         List<String> verdicts = IntStream.of(wages, wages + 1)
                 .mapToObj(table -> (ProducerBatch) requireNonNull(valueOf(ProducerBatch.class, table)))
@@ -352,9 +355,10 @@ final class HiddenFeedsTest {
 
     /** Returns the code and the message without its numbers, or nothing for an answer. */
     private String refusalOf(CompletableFuture<?> result) {
-        return world.await(result.handle((value, failure) -> failure != null && Futures.cause(failure) instanceof BraidException why
-                ? why.code() + " " + why.getMessage().replaceAll("\\d+", "")
-                : ""));
+        return world.await(result.handle(
+                (value, failure) -> failure != null && Futures.cause(failure) instanceof BraidException why
+                        ? why.code() + " " + why.getMessage().replaceAll("\\d+", "")
+                        : ""));
     }
 
     private boolean isForbidden(CompletableFuture<?> result) {

@@ -1,12 +1,7 @@
 package braid.access;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Random;
-import java.util.stream.IntStream;
-import braid.model.Feed;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
@@ -15,6 +10,7 @@ import braid.control.ForcedRecovery;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Feed;
 import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
@@ -27,9 +23,13 @@ import braid.testing.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens on node 3, which holds no replica of the catalog, while its copy is behind. */
 final class LaggingNodeTest {
@@ -97,7 +97,9 @@ final class LaggingNodeTest {
         world.runUntil(revoked::isDone, Duration.ofMinutes(2));
         world.await(revoked);
 
-        List<CompletableFuture<Feed>> answers = IntStream.range(0, 4).mapToObj(node -> connect(node, secret).describe("orders")).toList();
+        List<CompletableFuture<Feed>> answers = IntStream.range(0, 4)
+                .mapToObj(node -> connect(node, secret).describe("orders"))
+                .toList();
         assertThat(answers).map(this::outcome).doesNotContain("OK");
     }
 
@@ -106,7 +108,8 @@ final class LaggingNodeTest {
         BraidClient leaver = connect(0, create("leaver"));
         cutOff();
 
-        assertThatThrownBy(() -> world.await(leaver.tokens().revoke("leaver"))).hasMessageContaining("is revoked, but the nodes [3] may serve it");
+        assertThatThrownBy(() -> world.await(leaver.tokens().revoke("leaver")))
+                .hasMessageContaining("is revoked, but the nodes [3] may serve it");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package braid.cli;
 
-import java.util.Set;
-import java.util.HashSet;
 import braid.client.BraidClient;
 import braid.host.tls.Secrets;
 import braid.model.BraidException;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -139,7 +139,10 @@ final class TokenCommand {
             Set<List<Integer>> said = new HashSet<>();
             client.await(client.tokens().revoke(name, unconfirmed -> {
                 if (said.add(unconfirmed)) {
-                    terminal().err().println("The nodes " + unconfirmed + " do not answer, and may still serve the token. Waiting for up to a minute.");
+                    terminal()
+                            .err()
+                            .println("The nodes " + unconfirmed
+                                    + " do not answer, and may still serve the token. Waiting for up to a minute.");
                     terminal().err().flush();
                 }
             }));

@@ -201,7 +201,8 @@ final class FrontendTokenTest {
 
         List<String> refusals = Stream.of(hidden, hidden + 1)
                 .map(feed -> catchThrowable(() -> world.await(stranger.call(new FindOffset(feed, 0, Goal.LATEST, 0)))))
-                .map(refusal -> ((BraidException) refusal).code() + refusal.getMessage().replaceAll("\\d+", ""))
+                .map(refusal ->
+                        ((BraidException) refusal).code() + refusal.getMessage().replaceAll("\\d+", ""))
                 .toList();
 
         assertThat(refusals.get(0)).isEqualTo(refusals.get(1));

@@ -1,20 +1,20 @@
 package braid.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Set;
-import java.time.Duration;
-import braid.client.BraidClient;
-import braid.testing.SimHost;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
+import braid.client.BraidClient;
 import braid.link.Request;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.DropFeed;
+import braid.testing.SimHost;
 import braid.wire.Bytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,8 +70,7 @@ final class LateAdminRequestsTest extends Story {
 
         world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
 
-        assertThat(world.await(admin.list()).stream().map(Feed::name))
-                .contains("billing");
+        assertThat(world.await(admin.list()).stream().map(Feed::name)).contains("billing");
     }
 
     @Test
@@ -87,7 +86,11 @@ final class LateAdminRequestsTest extends Story {
             }
         });
         SimHost host = cluster.newHost("patient");
-        BraidClient patient = BraidClient.builder().servers(SimNode.addressOf(0)).timeout(Duration.ofMinutes(3)).loop(host.loop(), host.network()).build();
+        BraidClient patient = BraidClient.builder()
+                .servers(SimNode.addressOf(0))
+                .timeout(Duration.ofMinutes(3))
+                .loop(host.loop(), host.network())
+                .build();
 
         var dropped = patient.admin().dropFeed("billing");
         pass(120);
