@@ -99,7 +99,7 @@ public final class Retention {
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
-            ledgerOf(shard).watchStamps(shard);
+            ledgerOf(shard).watchStamps(shard, settings);
             Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);

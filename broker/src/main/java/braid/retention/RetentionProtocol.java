@@ -63,7 +63,11 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     public record ReadFileSize(int shard, long start) implements Request<FileSize> {}
 
     @Tag(626)
-    public record FileSize(long bytes, boolean isEnded) implements Message {}
+    public record FileSize(long bytes, boolean isEnded, boolean isTrimmed) implements Message {}
+
+    /** Has the receiver pass a question on to a replica that the sender does not reach. */
+    @Tag(627)
+    public record RelayFileSize(int node, ReadFileSize file) implements Request<FileSize> {}
 
     /** Asks a node for the settings in the file that it runs with. */
     @Tag(116)

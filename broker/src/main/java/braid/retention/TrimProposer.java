@@ -106,11 +106,13 @@ final class TrimProposer {
         return Math.max(decided, logged == null ? byAgeAlone : logged.through());
     }
 
-    /** Followers do this too, since they may lead next. */
-    void watchStamps(Shard shard) {
-        long last = Math.max(
-                shard.logs().lastStamp(), shard.logs().history().latest().openStart());
-        ages.note(last, context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
+    /** Followers do this too, since they may lead next. Only a size limit removes files before they show their age. */
+    void watchStamps(Shard shard, ClusterSettings settings) {
+        long nowMillis = context.loop().nowMicros() / 1000;
+        ages.watch(shard, nowMillis, settings.retentionMillis());
+        if (settings.limitsSize() && shard.replica().isLeader()) {
+            ages.log(shard, nowMillis, settings.retentionMillis());
+        }
     }
 
     /** Unlike {@link #lapsedThrough}, this needs no file that lives to be old, and says nothing of other shards. */

@@ -7,6 +7,7 @@ import braid.model.ClusterSettings;
 import braid.peer.NodeContext;
 import braid.retention.RetentionProtocol.FileSize;
 import braid.retention.RetentionProtocol.ReadFileSize;
+import braid.retention.RetentionProtocol.RelayFileSize;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sizes by which a full node counts the files that it has no room to finish: the most that any replica has of each.
  * Full disks hold different parts of them. By its own parts each node would choose another file to drop, and all of those would go.
+ * A replica that is out of reach is asked through the others, so all whose wishes can reach one leader count alike.
  */
 final class UnsavedSizes {
     /** A call to a silent replica fails by itself. One that is merely slow must not keep a disk full for long. */
@@ -29,6 +31,9 @@ final class UnsavedSizes {
 
     /** Nor must a shard that cannot end its file. After so many rounds, only the sizes of ended files are taken from others. */
     private static final int ROUNDS_TO_END_A_FILE = 10;
+
+    /** Outranks every size. A replica that has not heard of a trim must not ask for another file in its place. */
+    private static final long TRIMMED = Long.MAX_VALUE;
 
     private final NodeContext context;
     private final Shards shards;
@@ -47,6 +52,8 @@ final class UnsavedSizes {
         this.context = context;
         this.shards = shards;
         context.dispatcher().serve(ReadFileSize.class, (link, file) -> CompletableFuture.completedFuture(sizeOf(file)));
+        context.dispatcher()
+                .serve(RelayFileSize.class, (link, relay) -> context.peers().call(relay.node(), relay.file()));
     }
 
     void round(ClusterSettings settings) {
@@ -71,7 +78,7 @@ final class UnsavedSizes {
 
     long bytesOf(Shard shard, long start) {
         long most = elsewhere == null ? 0 : elsewhere.getOrDefault(new ReadFileSize(shard.id(), start), 0L);
-        return Math.max(most, shard.logs().history().fileBytes(start));
+        return most == TRIMMED ? 0 : Math.max(most, shard.logs().history().fileBytes(start));
     }
 
     private void ask() {
@@ -82,8 +89,7 @@ final class UnsavedSizes {
         for (Shard shard : shards.all()) {
             for (ReadFileSize file : unsavedFilesOf(shard)) {
                 for (int node : shard.replica().members().all()) {
-                    answers.add(context.peers()
-                            .call(node, file)
+                    answers.add(sizeOn(node, file, shard.replica().members().all())
                             .thenAccept(size -> most.merge(file, counted(size), Math::max))
                             .exceptionally(unreachable -> {
                                 failed.add(node);
@@ -105,18 +111,31 @@ final class UnsavedSizes {
                 context.loop()::fail);
     }
 
+    private CompletableFuture<FileSize> sizeOn(int node, ReadFileSize file, List<Integer> members) {
+        CompletableFuture<FileSize> size = context.peers().call(node, file);
+        for (int via : members) {
+            if (via != node && via != context.self()) {
+                size = size.exceptionallyCompose(failed -> context.peers().call(via, new RelayFileSize(node, file)));
+            }
+        }
+        return size;
+    }
+
     private long counted(FileSize size) {
+        if (size.isTrimmed()) {
+            return TRIMMED;
+        }
         return size.isEnded() || rounds < ROUNDS_TO_END_A_FILE ? size.bytes() : 0;
     }
 
     private FileSize sizeOf(ReadFileSize file) {
         Shard shard = shards.get(file.shard());
         if (shard == null) {
-            return new FileSize(0, false);
+            return new FileSize(0, false, false);
         }
         History history = shard.logs().history();
         return new FileSize(
-                history.fileBytes(file.start()), file.start() < history.latest().openStart());
+                history.fileBytes(file.start()), file.start() < history.latest().openStart(), history.isTrimmed(file.start()));
     }
 
     private static List<ReadFileSize> unsavedFilesOf(Shard shard) {

@@ -151,9 +151,13 @@ public final class History {
     public List<StoredFile> endedFiles(LongUnaryOperator unsavedBytes) {
         List<StoredFile> files = new ArrayList<>(inventory.retained(trimmedThrough(), durable.openStart()));
         // On a full disk, trimming these may be the only way on. One that is trimmed already must not push out another.
-        long trimmed = Math.max(latest.trimmedThrough(), foreseenTrim);
-        files.addAll(sealer.filesEnding(start -> start < trimmed ? 0 : unsavedBytes.applyAsLong(start)));
+        files.addAll(sealer.filesEnding(start -> isTrimmed(start) ? 0 : unsavedBytes.applyAsLong(start)));
         return files;
+    }
+
+    /** Returns whether the file with a start is known to be trimmed, though it may still be on the disk. */
+    public boolean isTrimmed(long start) {
+        return start < Math.max(latest.trimmedThrough(), foreseenTrim);
     }
 
     public boolean hasEndedFiles() {

@@ -11,7 +11,6 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -147,33 +146,20 @@ class FreeingRoomTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void alsoIfTheOneThatDisagreesHearsTheOthersLate(int firstToFill) {
+    void aSizeLimitTakesOneFileThoughTheDiskThatDisagreesHearsTheOthersLate(int firstToFill) {
         Runnable delay = () -> world.network().delay(node(firstToFill).name(), Duration.ofMillis(600));
         assertThat(filesLeftOfTwo(firstToFill, delay)).isEqualTo(1);
     }
 
-    /** Whether it shows depends on who leads, so each link is cut in a cluster of its own. */
-    @ExpectedToFail
-    void alsoIfTwoOfThemCannotHearEachOther() {
-        assertThat(filesLeftOfTwo(0, () -> pass(30))).isEqualTo(1);
-
-        List<Long> left = new ArrayList<>();
-        for (int firstToFill = 0; firstToFill < 3; firstToFill++) {
-            for (int link = 0; link < 3; link++) {
-                left.add(new FreeingRoomTest().filesLeftAfterACut(firstToFill, link));
-            }
-        }
-        assertThat(left).as(ExpectedToFail.SYMPTOM).doesNotContain(0L);
-    }
-
-    private long filesLeftAfterACut(int firstToFill, int link) {
-        long left = filesLeftOfTwo(firstToFill, () -> {
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 0", "1, 1", "1, 2", "2, 0", "2, 1", "2, 2"})
+    void aSizeLimitTakesOneFileThoughTwoFullDisksCannotHearEachOther(int firstToFill, int link) {
+        Runnable cut = () -> {
             network.cut(node(link).name(), node((link + 1) % 3).name());
             pass(30);
             network.heal();
-        });
-        everyPromiseWasKept();
-        return left;
+        };
+        assertThat(filesLeftOfTwo(firstToFill, cut)).isEqualTo(1);
     }
 
     /** The second file is the larger, except on the disk that fills first. The limit leaves room for one. */
@@ -242,7 +228,7 @@ class FreeingRoomTest extends Story {
         assertThat(changed).isCompleted();
     }
 
-    private static long bytesOf(SimNode node, String prefix) {
+    static long bytesOf(SimNode node, String prefix) {
         long bytes = 0;
         for (String name : node.host.disk().list(prefix)) {
             try (Disk.File file = node.host.disk().open(name)) {

@@ -257,8 +257,8 @@ class UnevenTrimsTest extends Story {
         assertThat(world.await(cluster.operator.call(earliest)).beginning()).isPositive();
     }
 
-    @ExpectedToFail
-    void alsoIfTheNodesRestartMeanwhile() {
+    @Test
+    void theRefusalEndsWithTheRetentionThoughTheNodesRestartMeanwhile() {
         FindOffset earliest = loseAYoungChangeToTheLimit();
 
         floodFor(Duration.ofMinutes(5));
@@ -266,13 +266,24 @@ class UnevenTrimsTest extends Story {
         pass(15);
         floodFor(Duration.ofMinutes(6));
 
-        assertThat(world.await(cluster.operator.call(earliest)).beginning())
-                .as(ExpectedToFail.SYMPTOM)
-                .isPositive();
+        assertThat(world.await(cluster.operator.call(earliest)).beginning()).isPositive();
     }
 
     @Test
-    void butNotBecauseTheClocksJump() {
+    void restartsDoNotEndTheRefusalEarly() {
+        FindOffset earliest = loseAYoungChangeToTheLimit();
+
+        for (int restart = 0; restart < 4; restart++) {
+            floodFor(Duration.ofMinutes(2));
+            cluster.nodes.forEach(SimNode::restart);
+            awaitHealth();
+        }
+
+        assertThat(world.await(cluster.operator.call(earliest)).beginning()).isZero();
+    }
+
+    @Test
+    void clocksThatJumpDoNotEndTheRefusalEarly() {
         FindOffset earliest = loseAYoungChangeToTheLimit();
 
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
