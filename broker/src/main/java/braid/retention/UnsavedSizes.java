@@ -68,12 +68,18 @@ final class UnsavedSizes {
         }
     }
 
-    /** Returns whether it is too early to choose a file. */
+    /** Returns whether it is too early to choose a file. One that has ended since the answers may owe that to a trim which they omit. */
     boolean areAwaited() {
         boolean oneIsBack = rounds < ROUNDS_TO_END_A_FILE
                 && !unheard.isEmpty()
                 && context.peers().answering().stream().anyMatch(unheard::contains);
-        return areNeeded && (elsewhere == null || oneIsBack);
+        return areNeeded && (elsewhere == null || oneIsBack || !elsewhere.keySet().containsAll(unsavedFiles()));
+    }
+
+    private List<ReadFileSize> unsavedFiles() {
+        return shards.all().stream()
+                .flatMap(shard -> unsavedFilesOf(shard).stream())
+                .toList();
     }
 
     long bytesOf(Shard shard, long start) {
@@ -88,6 +94,7 @@ final class UnsavedSizes {
         List<CompletableFuture<?>> answers = new ArrayList<>();
         for (Shard shard : shards.all()) {
             for (ReadFileSize file : unsavedFilesOf(shard)) {
+                most.put(file, 0L);
                 for (int node : shard.replica().members().all()) {
                     answers.add(sizeOn(node, file, shard.replica().members().all())
                             .thenAccept(size -> most.merge(file, counted(size), Math::max))
