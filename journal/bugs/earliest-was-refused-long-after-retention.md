@@ -7,6 +7,10 @@
 **Fix.** Each replica notes its shard's last stamp a hundred times in a retention, by its monotonic clock (`StampAges`). A stamp that it saw a retention ago causes no refusal.
 Dates were rejected: clocks that jump forward would make the loss silent again.
 
-**Open.** The notes are in memory. After a restart of the shard's leader the refusal can last one retention from then. Saving them by the node's running clock is left to try. The library's notice is unchanged, and can still name an old trim.
+**Restarts.** The notes were in memory, so after a restart of the shard's leader the refusal could last one retention from then. Under a size limit the leader now logs the ages
+a hundred times in a retention, and each replica counts on from those by its own stopwatch. An age can only be too low: a restart of all replicas loses a hundredth of the retention, and the time for which they are down.
 
-**Tests.** `UnevenTrimsTest.theRefusalEndsWithTheRetentionThoughTheLimitLeavesNoFileToAge` fails without the fix, `butNotBecauseTheClocksJump` guards the other side, and `alsoIfTheNodesRestartMeanwhile` is expected to fail. The tester's script and its control both get 10 of 10 records.
+A file of each node, by its running clock, was the first plan, and was not built. It would need its own care on full disks, would not follow a shard that moves, and after a restore could describe another log.
+The register has none of these problems. It costs a shard 100 entries of at most 2 KB in a retention, and none from one retention after its last write. The library's notice is unchanged, and can still name an old trim.
+
+**Tests.** In `UnevenTrimsTest`, the two tests named `theRefusalEndsWithTheRetention…` fail without their fixes, and the two named `…DoNotEndTheRefusalEarly` guard the other side. The tester's script and its control both got 10 of 10 records with the first fix.

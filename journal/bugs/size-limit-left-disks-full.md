@@ -20,7 +20,7 @@ Nodes with different shards can still each choose a file, as on disks with room.
 
 **Nodes that heard each other late.** A node gave up on the answers after 0.9 s and went by its own sizes, but its wish still reached the leader. With 0.6 s of delay each way, both of two files went.
 It now waits until each call is answered or fails, for 10 s at most, and asks again before it chooses if an unreachable replica is back. A slow replica can so delay the first choice by that long.
-All three cases of `FreeingRoomTest.alsoIfTheOneThatDisagreesHearsTheOthersLate` fail without that. The machine has no `netem`, so the delay was only simulated.
+All three cases of `FreeingRoomTest.aSizeLimitTakesOneFileThoughTheDiskThatDisagreesHearsTheOthersLate` fail without that. The machine has no `netem`, so the delay was only simulated.
 On three real full nodes that disagreed, just the larger file went: with no fault, with one node paused, and with one link cut (1 run each).
 
 By reading, one case is left. Two full nodes both lack the burst under which they filled, and one of them is cut from the third but reaches the leader. Eighteen simulated arrangements lost no second file from the shard, before or after this fix, since the node with the whole file mostly leads.
@@ -28,6 +28,4 @@ By reading, one case is left. Two full nodes both lack the burst under which the
 **Tests.** `FreeingRoomTest.aSizeLimitTakesJustEnoughOpenFilesFromFullDisks` and `RetentionTest.theSizeLimitTakesOneUnsavedFileAtATime`.
 On real nodes with 12 files of 22 MB, limits of 50, 200 and 255 MB left 2, 8 and 11 files, the most that fit, and a write was saved within 2 s.
 
-**Still open: one cut link.** A second reader cut each of the three links for 30 s, with each node as the first to fill. In 4 of those 9 simulated runs both files were gone once the link had healed, where the limit had room for one.
-Without a cut one stays. The loss is easy to miss during the cut, when some replica still has each file. The cause was not traced further. The README's entry is back, and
-`FreeingRoomTest.alsoIfTwoOfThemCannotHearEachOther` is expected to fail. A run in which nothing was trimmed did not come up.
+**One cut link** could still cost a second file. [That has its own entry](../full-disks-across-a-cut.md).
