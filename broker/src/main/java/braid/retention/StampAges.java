@@ -44,7 +44,11 @@ final class StampAges {
             loggedAtMillis = nowMillis;
         }
         if (sightings.isEmpty() || nowMillis - sightings.lastKey() > retentionMillis / SIGHTINGS_PER_RETENTION) {
-            add(Math.max(shard.logs().lastStamp(), shard.logs().history().latest().openStart()), nowMillis);
+            add(
+                    Math.max(
+                            shard.logs().lastStamp(),
+                            shard.logs().history().latest().openStart()),
+                    nowMillis);
         }
         Long lastOld = sightings.floorKey(nowMillis - retentionMillis);
         if (lastOld != null) {

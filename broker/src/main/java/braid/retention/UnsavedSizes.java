@@ -73,7 +73,8 @@ final class UnsavedSizes {
         boolean oneIsBack = rounds < ROUNDS_TO_END_A_FILE
                 && !unheard.isEmpty()
                 && context.peers().answering().stream().anyMatch(unheard::contains);
-        return areNeeded && (elsewhere == null || oneIsBack || !elsewhere.keySet().containsAll(unsavedFiles()));
+        return areNeeded
+                && (elsewhere == null || oneIsBack || !elsewhere.keySet().containsAll(unsavedFiles()));
     }
 
     private List<ReadFileSize> unsavedFiles() {
@@ -142,7 +143,9 @@ final class UnsavedSizes {
         }
         History history = shard.logs().history();
         return new FileSize(
-                history.fileBytes(file.start()), file.start() < history.latest().openStart(), history.isTrimmed(file.start()));
+                history.fileBytes(file.start()),
+                file.start() < history.latest().openStart(),
+                history.isTrimmed(file.start()));
     }
 
     private static List<ReadFileSize> unsavedFilesOf(Shard shard) {

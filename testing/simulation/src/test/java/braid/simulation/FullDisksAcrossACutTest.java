@@ -32,7 +32,8 @@ class FullDisksAcrossACutTest extends Story {
         node(firstToFill).host.disk().fill(0);
         SimDisk second = node((firstToFill + 2) % 3).host.disk();
         if (random.nextBoolean()) {
-            second.stallWorkers("history"); // Its journal has the last writes, and its files will have no room for them.
+            second.stallWorkers(
+                    "history"); // Its journal has the last writes, and its files will have no room for them.
         }
         writeKilobytes(random.nextInt(shards), random.nextInt(20, 45));
         SimNode whole = node((firstToFill + 1) % 3);
