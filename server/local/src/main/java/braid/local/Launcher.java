@@ -25,6 +25,9 @@ record Launcher(Path options, boolean detached) {
     /** With less than this each, nodes take their memory only as they need it. */
     private static final long SCARCE_BYTES = 1L << 30;
 
+    /** This property says that many clusters share the machine, as in a run of tests. Their nodes start with the least heap. */
+    private static final String CROWDED = "braid.local.crowded";
+
     /** With less than two cores each, the nodes' optimising compilers would starve them for half a minute. */
     private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
 
@@ -41,8 +44,8 @@ record Launcher(Path options, boolean detached) {
                     .getTotalMemorySize();
             long share = Math.min(memory / nodes, Math.min(cores / nodes * BYTES_A_CORE, MOST_BYTES));
             lines.add("-XX:MaxRAM=" + Math.max(BYTES_A_CORE, share));
-            if (memory / nodes < SCARCE_BYTES) {
-                lines.add("-XX:-AlwaysPreTouch");
+            if (memory / nodes < SCARCE_BYTES || Boolean.getBoolean(CROWDED)) {
+                lines.addAll(List.of("-XX:-AlwaysPreTouch", "-XX:InitialRAMPercentage=0"));
             }
             lines.add("-XX:ActiveProcessorCount=" + Math.max(2, cores / nodes));
             if (cores < 2 * nodes) {
