@@ -212,6 +212,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(680)
     public record JudgeNumber(int shard, CheckNumber check) implements ToShard<NumberChecked> {}
 
+    /** Asks for the stamp of the first entry that the log has got since its last forced recovery. */
+    @Tag(1122)
+    public record ReadEraStart(int shard) implements ToShard<Stamped> {}
+
     @Tag(77)
     public record Epoch(int id) implements Message {}
 

@@ -307,6 +307,7 @@ public final class Shards {
                         CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
         LossJudge.serve(this, context.catalog());
+        RecoveredSpans.serve(this, context);
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {

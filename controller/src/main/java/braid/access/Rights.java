@@ -74,6 +74,7 @@ final class Rights {
         onFeed(Level.READ, ReadProtocol.FindRelays.class, ReadProtocol.FindRelays::feed);
         onFeed(Level.SEE, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
         onFeed(Level.SEE, ReadProtocol.FindRecovery.class, ReadProtocol.FindRecovery::feed);
+        onFeed(Level.READ, ReadProtocol.FindRecovered.class, ReadProtocol.FindRecovered::feed);
         onFeed(Level.SEE, ReadProtocol.CheckCursor.class, ReadProtocol.CheckCursor::feed);
         onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);

@@ -60,6 +60,19 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(44)
     public record FoundRecovery(int recoveries) implements Message {}
 
+    /** Asks, as a user of a feed, what the recoveries and restores have done to a shard since the one with a checksum. */
+    @Tag(1120)
+    public record FindRecovered(int feed, int shard, int checksum) implements Request<Recovered> {}
+
+    /**
+     * Two stamps in a shard's log.
+     *
+     * @param keptThrough all of those recoveries have kept the log up to here
+     * @param recoveredAt every change above it was written after the shard's last recovery, whatever the clocks showed
+     */
+    @Tag(1121)
+    public record Recovered(long keptThrough, long recoveredAt) implements Message {}
+
     /** Fails with {@code CURSOR_UNSAFE} if a cursor of a feed is of a lost history. Retention has no say. */
     @Tag(45)
     public record CheckCursor(int feed, Cursor cursor) implements Request<Done> {}

@@ -102,6 +102,9 @@ public final class ChangeParser {
         if (!delete && value == null) {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
+        if (salvaged != null) {
+            addHeader(Salvaged.HEADER, Bytes.utf8(salvaged.id()));
+        }
         ChangeInput change = timestamp == null
                 ? new ChangeInput(requireNonNull(key), value, headers)
                 : ChangeInput.ofRecord(key, partition, value, headers, timestamp);

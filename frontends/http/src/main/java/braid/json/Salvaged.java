@@ -1,5 +1,9 @@
 package braid.json;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Optional;
+import braid.model.Header;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.util.Arrays;
@@ -10,7 +14,6 @@ import java.util.Arrays;
  * @param termId the random id of the term that saved it
  * @param keptThrough the stamp through which its shard is proven to be the same in both histories
  * @param lastRecovery the checksum of the last recovery that its node had heard of. A later one may keep less.
- * @param number how many lines the salvage printed before it
  */
 public record Salvaged(
         int shard,
@@ -19,12 +22,31 @@ public record Salvaged(
         int partition,
         long sequence,
         long keptThrough,
-        int lastRecovery,
-        long number) {
+        int lastRecovery) {
     static final String FIELD = "salvaged";
 
+    /** The header that has the {@link #id} once the change is saved again. */
+    static final String HEADER = "braid.salvaged";
+
+    private static final Pattern ID = Pattern.compile("\\d+/-?\\d+/(\\d+)/(\\d+)/(\\d+)");
+
+    /** The part of an id that a table also shows of a change which it has never lost. */
+    public record Place(long stamp, int partition, long sequence) {}
+
+    /** Returns where a change first was, if this is a header that says so. */
+    public static Optional<Place> placeIn(Header header) {
+        Matcher id = ID.matcher(header.name().equals(HEADER) ? String.valueOf(header.valueText()) : "");
+        try {
+            return id.matches()
+                    ? Optional.of(new Place(Long.parseLong(id.group(1)), Integer.parseInt(id.group(2)), Long.parseLong(id.group(3))))
+                    : Optional.empty();
+        } catch (NumberFormatException tooLong) {
+            return Optional.empty();
+        }
+    }
+
     static Salvaged parse(String text) {
-        String[] parts = Arrays.copyOf(text.split("/", 8), 8);
+        String[] parts = Arrays.copyOf(text.split("/", 7), 7);
         try {
             return new Salvaged(
                     Integer.parseInt(parts[0]),
@@ -33,11 +55,10 @@ public record Salvaged(
                     Integer.parseInt(parts[3]),
                     Long.parseLong(parts[4]),
                     Long.parseLong(parts[5]),
-                    Integer.parseInt(parts[6]),
-                    Long.parseLong(parts[7]));
+                    Integer.parseInt(parts[6]));
         } catch (NumberFormatException other) {
             throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT, "Its \"" + FIELD + "\" is not as 'braid node salvage' printed it.");
+                    ErrorCode.INVALID_ARGUMENT, "Its \"" + FIELD + "\" is not as this release's 'braid node salvage' prints it. Salvage again, or remove the field to save the line over any newer value.");
         }
     }
 
@@ -48,6 +69,6 @@ public record Salvaged(
 
     @Override
     public String toString() {
-        return id() + "/" + keptThrough + "/" + lastRecovery + "/" + number;
+        return id() + "/" + keptThrough + "/" + lastRecovery;
     }
 }

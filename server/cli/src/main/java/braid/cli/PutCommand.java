@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.model.Feed;
 import braid.client.BraidClient;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
@@ -53,17 +54,15 @@ final class PutCommand extends WriteCommand {
 
     @Option(
             names = "--outdated",
-            paramLabel = "skip|save|time",
-            description = "What to do with salvaged changes whose keys have changed since; time skips them only if that"
-                    + " was later by the clocks. Default: refuse the file.")
-    SalvageFilter.@Nullable Outdated outdated;
+            paramLabel = "skip|save",
+            description = "What to do with salvaged changes whose keys were written after the recovery. Default: refuse the file.")
+    SalvageFilter.@Nullable Choice outdated;
 
     @Option(
-            names = "--resume",
-            paramLabel = "NUMBER",
-            description = "Finish an interrupted put of salvaged changes, which printed this number as it began.")
-    @Nullable
-    Long resume;
+            names = "--doubtful",
+            paramLabel = "skip|save",
+            description = "The same for keys whose change in the table may be older or newer, such as one from another salvage.")
+    SalvageFilter.@Nullable Choice doubtful;
 
     @Override
     void run(BraidClient client) throws IOException {
@@ -73,23 +72,19 @@ final class PutCommand extends WriteCommand {
         } else if (source == null || (file != null && key != null) || !headers.isEmpty()) {
             throw invalid("Give either a KEY and a VALUE, with any --header, or only --file. See 'braid put --help'.");
         } else if (source.equals(STANDARD_INPUT)) {
-            Described described = describe(client);
-            load(
-                    client,
-                    described.feed().tables().get(0),
-                    terminal().in(),
-                    new SalvageFilter(outdated, resume, described.checksum()));
+            Feed target = describe(client);
+            load(client, target.tables().get(0), terminal().in(), filterFor(client, target));
         } else {
             Path path = Values.path(source);
             if (Files.isDirectory(path) || !Files.isReadable(path)) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + path + " that can be read.");
             }
-            Described described = describe(client);
-            Table target = described.feed().tables().get(0);
-            SalvageFilter filter = new SalvageFilter(outdated, resume, described.checksum());
+            Feed feed = describe(client);
+            Table target = feed.tables().get(0);
+            SalvageFilter filter = filterFor(client, feed);
             if (Files.isRegularFile(path)) {
                 check(path, target, filter);
-                filter.compare(client, table, patience(), terminal().err());
+                filter.compare();
             }
             try (InputStream in = Files.newInputStream(path)) {
                 load(client, target, in, filter);
@@ -101,7 +96,7 @@ final class PutCommand extends WriteCommand {
         try (InputStream in = Files.newInputStream(path)) {
             ChangeLines lines = linesOf(in, target);
             for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
-                filter.note(change, target);
+                filter.note(change);
             }
         } catch (BraidException bad) {
             throw new BraidException(bad.code(), path + ": " + bad.getMessage() + " Nothing was saved.");
@@ -112,16 +107,21 @@ final class PutCommand extends WriteCommand {
         return new ChangeLines(in, ignoreTable ? null : table).placedIn(target);
     }
 
-    private Described describe(BraidClient client) {
-        Described described = client.await(client.call(new Describe(table)));
-        if (!described.feed().isTable()) {
+    private SalvageFilter filterFor(BraidClient client, Feed target) {
+        return new SalvageFilter(client, target, patience(), outdated, doubtful);
+    }
+
+    private Feed describe(BraidClient client) {
+        Feed feed = client.await(client.describe(table));
+        if (!feed.isTable()) {
             throw invalid("'" + table + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        return described;
+        return feed;
     }
 
     private void load(BraidClient client, Table target, InputStream in, SalvageFilter filter) throws IOException {
         long saved = new Loader(client, table, patience()).load(linesOf(in, target), filter::isWanted);
+        filter.verify();
         filter.report(terminal().err());
         output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");
     }

@@ -133,7 +133,7 @@ final class SalvageCommand extends BraidCommand {
             int lastRecovery = found.lastRecovery();
             found.readLost(name, lost -> {
                 Run run = lost.run();
-                long first = printed.getAndAdd(run.count());
+                printed.addAndGet(run.count());
                 print(
                         writer,
                         known,
@@ -145,8 +145,7 @@ final class SalvageCommand extends BraidCommand {
                                 PartitionIds.partition(run.partition()),
                                 run.firstSequence() + i,
                                 lost.keptThrough(),
-                                lastRecovery,
-                                first + i));
+                                lastRecovery));
             });
             if (printed.get() == 0) {
                 found.requireNews();

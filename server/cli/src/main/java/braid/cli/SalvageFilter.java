@@ -1,6 +1,8 @@
 package braid.cli;
 
-import braid.cli.SalvagedKey.Line;
+import java.util.HashSet;
+import java.util.Set;
+import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -10,263 +12,272 @@ import braid.client.Start;
 import braid.json.ChangeInput;
 import braid.json.Salvaged;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
+import braid.model.Feed;
+import braid.model.Header;
 import braid.model.Table;
 import braid.model.Words;
+import braid.protocol.Deadlines;
+import braid.protocol.ReadProtocol.FindRecovered;
+import braid.protocol.ReadProtocol.Recovered;
 import braid.wire.Bytes;
+import java.io.InterruptedIOException;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a file's salvaged changes with their table. It leaves out those that the table has, and lets none follow a newer change of
- * its key without the operator's word. Only the operator knows whether such a change is an old value, or an event that is still wanted.
- *
- * <p>Nor does the table say who saved a change. So what an interrupted put saved counts as that only if the operator names the stamp
- * at which it began, and no key that merely looks half saved is skipped.
+ * Compares a file's salvaged changes with their table. Each is saved with its id in a header, so the table itself says which it has, and
+ * an interrupted put is simply run again. No line is saved after another change of its key without the operator's word: only the
+ * operator knows whether the line is an old value, or an event that is still wanted.
  */
 final class SalvageFilter {
-    enum Outdated {
+    enum Choice {
         SKIP,
-        SAVE,
-
-        /** Skips only keys with a change that is stamped after all their salvaged ones. */
-        TIME
+        SAVE
     }
 
-    private record Saving(long stamp, Bytes key, int valueChecksum) {}
+    /** The checksum of the key and the value is part of it, since a program may copy the header of one change to another. */
+    private record Id(Salvaged.Place place, int checksum) {}
 
-    private final @Nullable Outdated outdated;
-    private final @Nullable Long resume;
-    private final int lastRecovery;
-    private final Map<Saving, Queue<Line>> perhapsKept = new HashMap<>();
-    private final Map<Bytes, SalvagedKey> keys = new HashMap<>();
-    private final BitSet kept = new BitSet();
+    private static final int KEYS_SHOWN = 10;
+
+    private final BraidClient client;
+    private final Feed feed;
+    private final Duration patience;
+    private final @Nullable Choice outdated;
+    private final @Nullable Choice doubtful;
+    private final Map<FindRecovered, Recovered> recoveries = new HashMap<>();
+    private final Map<Id, Integer> lineOfId = new HashMap<>();
+    private final Map<Bytes, SalvagedKey> keys = new LinkedHashMap<>();
+
+    /** By salvaged line. Null for a line without a key. */
+    private final List<@Nullable SalvagedKey> keyOfLine = new ArrayList<>();
+
+    /** The lines that the table has, or that repeat an earlier line. */
+    private final BitSet present = new BitSet();
+
     private long leastKept = Long.MAX_VALUE;
-    private long newest = Stamps.NONE;
-    private int noted;
-    private int judged;
-    private boolean lacksItsBeginning;
-    private boolean compared;
-    private long repeats;
+    private boolean hasExpired;
+    private @Nullable Cursor readThrough;
+    private int nextLine;
     private long skipped;
+    private long savedTwice;
 
-    /** Takes the stamp at which an interrupted put of the same lines began, if the operator has named one, and the checksum of the cluster's last recovery. */
-    SalvageFilter(@Nullable Outdated outdated, @Nullable Long resume, int lastRecovery) {
+    SalvageFilter(BraidClient client, Feed table, Duration patience, @Nullable Choice outdated, @Nullable Choice doubtful) {
+        this.client = client;
+        this.feed = table;
+        this.patience = patience;
         this.outdated = outdated;
-        this.resume = resume;
-        this.lastRecovery = lastRecovery;
+        this.doubtful = doubtful;
     }
 
     /** Takes each change of the file, before the comparison. */
-    void note(ChangeInput change, Table table) {
-        Salvaged salvaged = change.salvaged();
+    void note(ChangeInput input) {
+        Salvaged salvaged = input.salvaged();
         if (salvaged == null) {
             return;
         }
-        requireCurrent(salvaged);
-        Line line = new Line(noted++, checksum(change.value()));
-        Bytes key = Bytes.of(change.key().copy());
-        lacksItsBeginning |= line.number == 0 && salvaged.number() > 0;
-        leastKept = Math.min(leastKept, salvaged.keptThrough());
-        if (salvaged.keptThrough() == Stamps.NONE) {
-            perhapsKept
-                    .computeIfAbsent(
-                            new Saving(salvaged.stamp(), key, line.valueChecksum), first -> new ArrayDeque<>(1))
-                    .add(line);
+        ChangeFormat change = input.decode();
+        int line = keyOfLine.size();
+        // A change that was salvaged before, and lost again, has several ids.
+        List<Id> ids = idsIn(change.headers(), checksum(change.key(), change.value()));
+        int first = Objects.requireNonNullElse(lineOf(ids), line);
+        ids.forEach(id -> lineOfId.putIfAbsent(id, first));
+        present.set(line, first != line);
+
+        Table table = feed.tables().get(0);
+        Recovered shard = recoveries.computeIfAbsent(
+                new FindRecovered(feed.id(), table.shardOf(table.partitionOf(change)), salvaged.lastRecovery()),
+                question -> client.await(client.call(question)));
+        long kept = Math.min(salvaged.keptThrough(), shard.keptThrough());
+        leastKept = Math.min(leastKept, kept);
+        SalvagedKey key = null;
+        if (change.hasKey()) {
+            key = keys.computeIfAbsent(Bytes.of(change.key().copy()), unused -> new SalvagedKey(shard.recoveredAt()));
+            key.onlyKeptThrough(kept);
         }
-        if (change.decode().hasKey()) {
-            keys.computeIfAbsent(key, first -> new SalvagedKey(table.partitionOf(change.decode())))
-                    .add(line, salvaged);
-        }
+        keyOfLine.add(key);
     }
 
-    /** Reads the table from where the histories parted, and says how to resume. Throws if the operator has yet to decide. */
-    void compare(BraidClient client, String table, Duration patience, PrintStream out) {
-        if (resume != null && noted == 0) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT, "--resume is only for the lines of 'braid node salvage'.");
-        }
-        compared = true;
-        if (perhapsKept.isEmpty() && keys.isEmpty()) {
+    /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
+    void compare() throws InterruptedIOException {
+        if (keyOfLine.isEmpty()) {
             return;
-        } else if (outdated == Outdated.TIME) {
-            keys.values().forEach(SalvagedKey::ignoreOlderChanges);
         }
-        boolean trimmed = false;
+        awaitLateWrites();
         try {
-            read(client, table, Start.afterStamp(leastKept), patience);
+            read(Start.afterStamp(leastKept));
         } catch (BraidException refusal) {
             if (refusal.code() != ErrorCode.CURSOR_EXPIRED) {
                 throw refusal;
-            } else if (newest != Stamps.NONE) {
+            } else if (readThrough != null) {
                 throw new BraidException(
-                        ErrorCode.UNAVAILABLE,
-                        "Retention overtook the comparison. Nothing was saved. Try again.",
-                        1000);
-            } else if (outdated == null) {
-                throw undecided(
-                        "Retention has removed some of the table's changes since the recovery, so it is not known"
-                                + " which salvaged keys have changed. Only the others can be compared.");
+                        ErrorCode.UNAVAILABLE, "Retention overtook the comparison. Nothing was saved. Try again.", 1000);
             }
-            trimmed = true;
-            read(client, table, Start.earliest(), patience);
+            hasExpired = true;
+            keys.values().forEach(SalvagedKey::onUnknownChanges);
+            read(Start.earliest());
         }
-        distrustMatches();
-        requireNoDoubt(trimmed);
-        long changed = keys.values().stream().filter(SalvagedKey::hasChanged).count();
-        if (outdated == null && changed > 0) {
-            throw undecided("The table has newer changes of " + Words.count(changed, "salvaged key") + ".");
-        }
-        out.println("If this put is interrupted, keep the table's writers paused and repeat it with --resume %d."
-                .formatted(resume == null ? newest : Math.min(resume, newest)));
+        requireChoice(Obstacle.NEWER, outdated, "--outdated", "The table has newer changes of %s.");
+        requireChoice(
+                Obstacle.DOUBTFUL,
+                doubtful,
+                "--doubtful",
+                hasExpired
+                        ? "Retention has removed changes since the recovery, so it is not known what the table has had of %s."
+                        : "The table has changes from before its last recovery, or from another salvage, that may be older or newer than the lines of %s.");
     }
 
     /** Takes each change again, in order. */
     boolean isWanted(ChangeInput change) {
-        Salvaged salvaged = change.salvaged();
-        if (!compared
-                && (resume != null
-                        || (salvaged != null
-                                && (outdated != Outdated.SAVE || salvaged.keptThrough() == Stamps.NONE)))) {
+        if (change.salvaged() == null) {
+            return true;
+        } else if (readThrough == null) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Salvaged changes are first compared with the table, which takes a file and not a pipe.");
-        } else if (salvaged == null) {
-            return true;
         }
-        requireCurrent(salvaged);
-        int line = judged++;
-        SalvagedKey key = change.decode().hasKey() ? keys.get(change.key()) : null;
-        if (kept.get(line) || (key != null && key.wasSaved(line))) {
-            repeats++;
-            return false;
-        } else if (outdated != Outdated.SAVE && key != null && key.hasChanged()) {
-            skipped++;
+        int line = nextLine++;
+        if (present.get(line)) {
             return false;
         }
-        return true;
+        boolean isWanted = switch (obstacleTo(line)) {
+            case NONE -> true;
+            case DOUBTFUL -> doubtful == Choice.SAVE;
+            case NEWER -> outdated == Choice.SAVE;
+        };
+        skipped += isWanted ? 0 : 1;
+        return isWanted;
     }
 
     void report(PrintStream out) {
-        if (repeats + skipped > 0) {
-            out.println("Left out %s that the table has, and %s."
-                    .formatted(Words.count(repeats, "change"), Words.count(skipped, "outdated change")));
+        if (present.cardinality() + skipped > 0) {
+            out.println("Left out %s that the table has, and skipped %d."
+                    .formatted(Words.count(present.cardinality(), "change"), skipped));
         }
     }
 
-    /** After a further recovery the table may lack what a salvage left out as shared, and take older values from another folder. */
-    private void requireCurrent(Salvaged salvaged) {
-        if (salvaged.keptThrough() != Stamps.NONE && salvaged.lastRecovery() != lastRecovery) {
+    /** Reads on, once all is saved, and throws if another writer has come between. Braid has no conditional write that could prevent it. */
+    void verify() {
+        if (readThrough == null) {
+            return;
+        }
+        savedTwice = 0;
+        read(Start.after(readThrough));
+        Predicate<SalvagedKey> isSetBack = key -> key.coversLaterLine() || (key.coversNewerChange() && outdated != Choice.SAVE);
+        if (keys.values().stream().anyMatch(isSetBack)) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "The node of this salvage had not heard of the cluster's last recovery or restore, so the table may lack more of"
-                            + " its changes. Start that node once more, let it stop, and salvage again. If you cannot, remove the"
-                            + " lines' \"salvaged\" fields: they are then saved over any newer values.");
+                    "The lines are saved, but a salvaged value has replaced a newer one of %s. Write the newer values again."
+                            .formatted(describe(isSetBack)));
+        } else if (savedTwice > 0) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The lines are saved, but another put of them was under way, so the table has %s twice."
+                            .formatted(Words.count(savedTwice, "change")));
         }
     }
 
-    private void read(BraidClient client, String table, Start start, Duration patience) {
-        try (Reader reader = client.reader(ReadOptions.feed(table).from(start).untilNow())) {
+    /** A put that was just killed may have writes on their way, which must be in the table or have lapsed before it is read. */
+    private static void awaitLateWrites() throws InterruptedIOException {
+        try {
+            TimeUnit.MICROSECONDS.sleep(2 * Deadlines.LIFE_MICROS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private void read(Start start) {
+        try (Reader reader = client.reader(ReadOptions.feed(feed.name()).from(start).untilNow())) {
             while (!reader.isFinished()) {
                 Batch batch = reader.poll(patience);
                 if (batch != null) {
                     batch.changes().forEach(this::onRead);
+                    readThrough = batch.cursor();
                 } else if (!reader.isFinished()) {
                     throw new BraidException(
-                            ErrorCode.TIMED_OUT, "The table could not be read in time. Nothing was saved.", 1000);
+                            ErrorCode.TIMED_OUT, "The table could not be read in time. Run the command again.", 1000);
                 }
             }
+            readThrough = Objects.requireNonNullElse(readThrough, reader.start().get(0));
         }
     }
 
     private void onRead(Change change) {
-        newest = Math.max(newest, change.stamp());
-        int value = checksum(change.value());
-        Queue<Line> same = perhapsKept.get(new Saving(change.stamp(), change.key(), value));
+        int checksum = checksum(change.key(), change.value());
+        List<Id> ids = idsIn(change.headers(), checksum);
+        Integer original = lineOfId.get(new Id(new Salvaged.Place(change.stamp(), change.partition(), change.sequence()), checksum));
+        Integer line = original != null ? original : lineOf(ids);
         SalvagedKey key = change.hasKey() ? keys.get(change.key()) : null;
-        if (same != null && !same.isEmpty()) {
-            Line line = same.remove();
-            line.kept = true;
-            kept.set(line.number);
-        } else if (same == null && key != null) {
-            key.onChange(change.stamp(), value, resume == null ? Stamps.NONE : resume);
+        if (line != null) {
+            savedTwice += present.get(line) ? 1 : 0;
+            present.set(line);
+        }
+        if (key != null && line != null) {
+            key.onLine(line, original != null);
+        } else if (key != null) {
+            key.onOtherChange(change.stamp(), !ids.isEmpty());
         }
     }
 
-    /** A put saves a partition's lines in order, so an equal value beyond a line that is missing came from another writer. */
-    private void distrustMatches() {
-        Map<Integer, Integer> firstMissing = new HashMap<>();
-        keys.values().stream()
-                .filter(key -> !key.hasChanged())
-                .forEach(key -> firstMissing.merge(key.partition, key.firstUnmatched(), Math::min));
-        keys.values()
-                .forEach(key -> key.distrustMatchesAfter(
-                        resume == null ? -1 : firstMissing.getOrDefault(key.partition, Integer.MAX_VALUE)));
+    private @Nullable Integer lineOf(List<Id> ids) {
+        return ids.stream().map(lineOfId::get).filter(Objects::nonNull).findFirst().orElse(null);
     }
 
-    private void requireNoDoubt(boolean trimmed) {
-        String fromOthers = " If all the table's changes came from other writers";
-        String repeat = "If it was a put, add the --resume that it printed first, or --resume 0 if no other has written"
-                + " since the recovery.";
-        if (outdated == Outdated.SAVE) {
-            refuseIfAny(
-                    key -> resume == null && key.isSuperseded(),
-                    "An earlier put or another writer has already saved the values of %s, and then others",
-                    repeat + fromOthers);
-            return;
-        }
-        refuseIfAny(
-                SalvagedKey::looksOlder,
-                "By the clocks, the table's changes since the histories parted are older than the last lines of %s",
-                "'--outdated time' saves those, and skips only keys with later changes. If the clocks were wrong");
-        String whose = "It is not known whether an earlier put or another writer last changed %s";
-        refuseIfAny(
-                key -> lacksItsBeginning && key.hasChanged() && key.isTouched(),
-                whose,
-                "This file lacks the salvage's first lines. If they were put, put the whole salvage with the --resume"
-                        + " that was printed then." + fromOthers);
-        String mixed = "The changes since that --resume are not just what a put would have saved. '--outdated save'"
-                + " saves such a key's lines after them.";
-        refuseIfAny(
-                key -> key.hasChanged() && key.mayBeHalfSaved(trimmed),
-                whose,
-                (resume == null ? repeat : mixed) + fromOthers);
+    private Obstacle obstacleTo(int line) {
+        SalvagedKey key = keyOfLine.get(line);
+        return key != null ? key.obstacleTo(line) : hasExpired ? Obstacle.DOUBTFUL : Obstacle.NONE;
     }
 
-    private void refuseIfAny(Predicate<SalvagedKey> isDoubtful, String finding, String advice) {
-        List<Bytes> doubtful = keys.entrySet().stream()
-                .filter(each -> isDoubtful.test(each.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-        if (!doubtful.isEmpty()) {
-            String which = "%s, such as '%s'"
-                    .formatted(
-                            Words.count(doubtful.size(), "salvaged key"),
-                            doubtful.get(0).text().replaceAll("\\p{Cntrl}", "?"));
+    private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
+        Set<@Nullable SalvagedKey> held = IntStream.range(0, keyOfLine.size())
+                .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
+                .mapToObj(keyOfLine::get)
+                .collect(Collectors.toCollection(HashSet::new));
+        if (choice == null && !held.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "%s. Nothing was saved. %s, add --resume %d.".formatted(finding.formatted(which), advice, newest));
+                    "%s Nothing was saved. Add '%s skip' to leave those lines out, or '%2$s save' to save them after what the table has."
+                            .formatted(finding.formatted(describe(held::contains)), option));
         }
     }
 
-    private static int checksum(@Nullable Bytes value) {
-        return value == null ? -1 : value.checksum();
+    private String describe(Predicate<SalvagedKey> which) {
+        List<String> names = keys.entrySet().stream()
+                .filter(each -> which.test(each.getValue()))
+                .map(each -> "'" + each.getKey().text().replaceAll("\\p{Cntrl}", "?") + "'")
+                .toList();
+        return names.isEmpty()
+                ? "the lines without a key"
+                : "%s (%s%s)".formatted(
+                                Words.count(names.size(), "salvaged key"),
+                                String.join(", ", names.subList(0, Math.min(names.size(), KEYS_SHOWN))),
+                                names.size() > KEYS_SHOWN ? " and more" : "");
     }
 
-    private static BraidException undecided(String finding) {
-        return new BraidException(
-                ErrorCode.CONFLICT,
-                finding
-                        + " Nothing was saved. Add '--outdated skip' to keep the newer values, or '--outdated save' to save"
-                        + " the salvaged changes after them.");
+    private static List<Id> idsIn(List<Header> headers, int checksum) {
+        return headers.stream()
+                .flatMap(header -> Salvaged.placeIn(header).stream())
+                .map(place -> new Id(place, checksum))
+                .toList();
+    }
+
+    private static int checksum(Bytes key, @Nullable Bytes value) {
+        return 31 * key.checksum() + (value == null ? -1 : value.checksum());
     }
 }

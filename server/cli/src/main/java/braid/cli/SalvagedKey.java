@@ -1,123 +1,77 @@
 package braid.cli;
 
-import braid.json.Salvaged;
-import java.util.ArrayList;
-import java.util.List;
-
-/** One key's lines in a file of salvaged changes, and how the table's changes since the recovery match them. */
+/** What a table has had of one salvaged key since the two histories parted. It is told of the key's changes in their order. */
 final class SalvagedKey {
-    /** Its number counts the file's salvaged lines. */
-    static final class Line {
-        final int number;
-        final int valueChecksum;
+    /** What a missing line would be saved after, from the least to the most harmful. */
+    enum Obstacle {
+        NONE,
 
-        /** Whether the table has this very change, with its stamp. */
-        boolean kept;
+        /** A change that may be older or newer than the line. */
+        DOUBTFUL,
 
-        Line(int number, int valueChecksum) {
-            this.number = number;
-            this.valueChecksum = valueChecksum;
-        }
+        /** A change that was written after the recovery. */
+        NEWER
     }
 
-    final int partition;
-    private final List<Line> lines = new ArrayList<>(1);
+    private final long recoveredAt;
     private long keptThrough = Long.MAX_VALUE;
-    private long lastSalvagedStamp;
-    private long lastStamp;
-    private int next;
-    private int lastMatched = -1;
-    private int lastValueChecksum;
-    private boolean touched;
-    private boolean changed;
+    private Obstacle obstacle = Obstacle.NONE;
+    private int lastLinePresent = -1;
+    private boolean coversNewerChange;
+    private boolean coversLaterLine;
 
-    /** Whether it had a change when the earlier put began. That casts no doubt on what the put then saved. */
-    private boolean changedBefore;
-
-    SalvagedKey(int partition) {
-        this.partition = partition;
+    /** Takes the stamp above which all changes in the key's shard were written after its last recovery. */
+    SalvagedKey(long recoveredAt) {
+        this.recoveredAt = recoveredAt;
     }
 
-    void add(Line line, Salvaged origin) {
-        lines.add(line);
-        keptThrough = Math.min(keptThrough, origin.keptThrough());
-        lastSalvagedStamp = Math.max(lastSalvagedStamp, origin.stamp());
+    /** Notes up to which stamp a line's history is proven to be the table's. */
+    void onlyKeptThrough(long stamp) {
+        keptThrough = Math.min(keptThrough, stamp);
     }
 
-    /** Has the table's changes count only if they are stamped after all its lines. */
-    void ignoreOlderChanges() {
-        keptThrough = Math.max(keptThrough, lastSalvagedStamp);
-    }
-
-    /** Takes the table's next change of this key. An earlier put of the file can have saved only what is after {@code begun}. */
-    void onChange(long stamp, int valueChecksum, long begun) {
-        if (stamp <= keptThrough) {
-            return;
-        } else if (stamp <= begun) {
-            changedBefore = true;
-            return;
-        }
-        touched = true;
-        lastStamp = stamp;
-        lastValueChecksum = valueChecksum;
-        if (firstUnmatched() != Integer.MAX_VALUE && lines.get(next).valueChecksum == valueChecksum) {
-            lastMatched = lines.get(next++).number;
-        } else {
-            changed = true;
-        }
-    }
-
-    /** Counts the matches as changes of another writer, if there are any after this line. */
-    void distrustMatchesAfter(int line) {
-        changed |= lastMatched > line;
-    }
-
-    /** Returns the number of the first line that the table lacks, or the greatest integer. */
-    int firstUnmatched() {
-        while (next < lines.size() && lines.get(next).kept) {
-            next++;
-        }
-        return next < lines.size() ? lines.get(next).number : Integer.MAX_VALUE;
-    }
-
-    /** Returns whether it has a change that is not known to come from the file. */
-    boolean hasChanged() {
-        return changed || changedBefore;
-    }
-
-    boolean wasSaved(int line) {
-        return (!changed || isSuperseded()) && line <= lastMatched;
-    }
-
-    /** Returns whether the table has had all its salvaged values, and then another. */
-    boolean isSuperseded() {
-        return lastMatched >= 0 && firstUnmatched() == Integer.MAX_VALUE && !endsOnItsLastValue();
-    }
-
-    /** Returns whether its last change in the table is stamped before a salvaged one, like one that the survivor had not committed. */
-    boolean looksOlder() {
-        return touched && hasChanged() && lastStamp <= lastSalvagedStamp;
-    }
-
-    /** Returns whether it has a change from after the earlier put began. */
-    boolean isTouched() {
-        return touched;
+    /** Retention has removed changes that may have been of this key. */
+    void onUnknownChanges() {
+        obstacle = Obstacle.DOUBTFUL;
     }
 
     /**
-     * Returns whether it looks as a put would leave it that stopped within its lines.
+     * The table has a line of the file.
      *
-     * @param trimmed whether retention may have removed what such a put saved first
+     * @param isOriginal whether the recovery kept the change itself, and all before it is therefore older
      */
-    boolean mayBeHalfSaved(boolean trimmed) {
-        boolean whole = firstUnmatched() == Integer.MAX_VALUE && endsOnItsLastValue();
-        return touched
-                && !whole
-                && (lastMatched >= 0 || trimmed)
-                && lines.stream().anyMatch(line -> line.valueChecksum == lastValueChecksum);
+    void onLine(int line, boolean isOriginal) {
+        coversNewerChange = !isOriginal && (coversNewerChange || obstacle == Obstacle.NEWER);
+        coversLaterLine = line < lastLinePresent;
+        lastLinePresent = Math.max(lastLinePresent, line);
+        obstacle = Obstacle.NONE;
     }
 
-    private boolean endsOnItsLastValue() {
-        return lines.get(lines.size() - 1).valueChecksum == lastValueChecksum;
+    /**
+     * The table has a change that is no line of the file. Its stamp is never compared with a line's, which followed other clocks.
+     *
+     * @param isSalvaged whether it came from another salvage, and so is older than its stamp
+     */
+    void onOtherChange(long stamp, boolean isSalvaged) {
+        if (stamp > keptThrough) {
+            boolean isNewer = !isSalvaged && stamp > recoveredAt;
+            obstacle = isNewer || obstacle == Obstacle.NEWER ? Obstacle.NEWER : Obstacle.DOUBTFUL;
+            coversNewerChange &= !isNewer;
+            coversLaterLine &= !isNewer;
+        }
+    }
+
+    Obstacle obstacleTo(int line) {
+        return obstacle == Obstacle.NONE && line < lastLinePresent ? Obstacle.DOUBTFUL : obstacle;
+    }
+
+    /** Returns whether a salvaged line was saved after the key's last change from after the recovery. */
+    boolean coversNewerChange() {
+        return coversNewerChange;
+    }
+
+    /** Returns whether the key ends on one line though the table has a later one. */
+    boolean coversLaterLine() {
+        return coversLaterLine;
     }
 }

@@ -1,19 +1,23 @@
 package braid.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import braid.json.Salvaged;
-import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import braid.local.ClusterPlan;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.json.ChangeParser;
+import braid.json.Salvaged;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,10 +25,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A put of a file's first lines leaves a table as a put of all of them does that is interrupted there. */
 class InterruptedSalvageTest {
-    private static final List<String> LOST = List.of("a=1", "b=1", "n=1", "a=2", "b=2", "a=1", "b=3");
+    /** A line that starts with the sign has no key. */
+    private List<String> lost = List.of("a=1", "b=1", "n=1", "a=2", "b=2", "a=1", "b=3");
 
     @TempDir
     static Path folder;
@@ -32,7 +39,6 @@ class InterruptedSalvageTest {
     private static LocalCluster cluster;
     private static Shell shell;
     private String table;
-    private long firstStamp = 2;
 
     @BeforeAll
     static void start() throws Exception {
@@ -52,47 +58,44 @@ class InterruptedSalvageTest {
         write("n", "newer");
     }
 
-    @Test
-    void aPlainRepeatIsRefusedAndAResumedOneSavesTheRestOnce() throws IOException {
-        String begun = resumeOf(skip(0, 2));
+    /** Few values, which the other writer uses too, so that no value says who wrote it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"skip", "save"})
+    void howeverOftenAPutIsInterruptedItSavesEachWantedLineOnce(String outdated) throws IOException {
+        Random random = new Random(outdated.hashCode());
+        lost = IntStream.range(0, 300)
+                .mapToObj(i -> (random.nextInt(8) == 0 ? "" : "k" + random.nextInt(30)) + "=" + random.nextInt(2))
+                .toList();
+        List<String> expected = new ArrayList<>(read());
+        List<String> rewritten = new ArrayList<>();
+        for (int done = 0; done < lost.size(); ) {
+            int end = Math.min(lost.size(), done + random.nextInt(1, 120));
+            put(0, end, "--outdated", outdated).succeeded();
+            lost.subList(done, end).stream()
+                    .filter(line -> outdated.equals("save") || !rewritten.contains(line.split("=", -1)[0]))
+                    .forEach(expected::add);
+            done = end;
+            for (int i = 0; i < 4; i++) {
+                String key = "k" + random.nextInt(30);
+                String value = String.valueOf(random.nextInt(2));
+                write(key, value);
+                rewritten.add(key);
+                expected.add(key + "=" + value);
+            }
+        }
+        put(0, lost.size(), "--outdated", outdated).succeeded();
 
-        skip(0, 7).failedWith(ErrorCode.CONFLICT, "2 salvaged keys", "--resume");
-        assertThat(resumeOf(skip(0, 5, "--resume", begun))).isEqualTo(begun);
-        skip(0, 7, "--resume", begun).succeeded();
-        skip(0, 7, "--resume", begun).succeeded();
-        skip(0, 7).succeeded();
-
-        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "a=2", "b=2", "a=1", "b=3");
+        assertThat(read()).isEqualTo(expected);
     }
 
     @Test
     void anEqualValueFromBeforeThePutStaysTheNewest() throws IOException {
         write("a", "1");
-        Shell.Result asked = skip(0, 7);
-        asked.failedWith(ErrorCode.CONFLICT, "1 salvaged key, such as 'a'");
+        put(0, 7).failedWith(ErrorCode.CONFLICT, "2 salvaged keys ('a', 'n')", "--outdated");
 
-        String begun = resumeOf(skip(0, 2, "--resume", resumeOf(asked)));
-        skip(0, 7, "--resume", begun).succeeded();
+        skip(0, 7).succeeded();
 
         assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "b=2", "b=3");
-    }
-
-    @Test
-    void anEqualValueThatThePutCannotHaveReachedStopsItsResumption() throws IOException {
-        String begun = resumeOf(skip(0, 2));
-        write("b", "2");
-
-        skip(0, 7, "--resume", begun).failedWith(ErrorCode.CONFLICT, "1 salvaged key, such as 'b'");
-    }
-
-    @Test
-    void aKeyThatIsWrittenBetweenTheTriesIsOutdated() throws IOException {
-        String begun = resumeOf(skip(0, 2));
-        write("a", "newer");
-
-        skip(0, 7, "--resume", begun).succeeded();
-
-        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "a=newer", "b=2", "b=3");
     }
 
     @Test
@@ -100,126 +103,131 @@ class InterruptedSalvageTest {
         write("b", "newer");
         put(0, 2, "--outdated", "save").succeeded();
 
-        skip(0, 7, "--resume", "0").failedWith(ErrorCode.CONFLICT, "1 salvaged key, such as 'b'");
-        put(0, 7, "--outdated", "save", "--resume", "0").succeeded();
+        skip(0, 7).failedWith(ErrorCode.CONFLICT, "has replaced a newer one of 1 salvaged key ('b')");
 
-        assertThat(read()).endsWith("a=1", "b=1", "b=1", "n=1", "a=2", "b=2", "a=1", "b=3");
-    }
-
-    @Test
-    void aResumedSaveRepeatsNoLineOfAKeyThatHadChangedBefore() throws IOException {
-        write("b", "newer");
-        String begun = resumeOf(put(0, 5, "--outdated", "save"));
-
-        put(0, 7, "--outdated", "save", "--resume", begun).succeeded();
-
-        assertThat(read()).containsExactly("n=newer", "b=newer", "a=1", "b=1", "n=1", "a=2", "b=2", "a=1", "b=3");
+        assertThat(read()).endsWith("b=newer", "a=1", "b=1", "a=2", "b=2", "a=1", "b=3");
     }
 
     @Test
     void theSecondPieceOfAFileIsNotTakenForOutdated() throws IOException {
-        String begun = resumeOf(skip(0, 4));
+        skip(0, 4).succeeded();
 
-        skip(4, 7).failedWith(ErrorCode.CONFLICT, "first lines");
-        skip(4, 7, "--resume", begun).failedWith(ErrorCode.CONFLICT, "first lines");
+        skip(4, 7).failedWith(ErrorCode.CONFLICT, "another salvage", "--doubtful");
+        put(4, 7, "--doubtful", "save").succeeded();
+
+        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "a=2", "b=2", "a=1", "b=3");
     }
 
     @Test
-    void aChangeFromBeforeTheSalvagedOnesIsNotTakenForANewerOne() throws IOException {
-        write("a", "uncommitted");
-        firstStamp = Long.parseLong(resumeOf(skip(0, 1))) + 1;
-        write("b", "newer");
+    void aLineThatALaterOneHasOvertakenSetsNoKeyBackUnnoticed() throws IOException {
+        put(6, 7).succeeded();
 
-        skip(0, 7).failedWith(ErrorCode.CONFLICT, "2 salvaged keys", "--outdated time");
-        put(0, 7, "--outdated", "time").succeeded();
-
-        assertThat(read()).endsWith("b=newer", "a=1", "n=1", "a=2", "a=1");
+        skip(0, 7).failedWith(ErrorCode.CONFLICT, "1 salvaged key ('b')", "--doubtful");
+        put(0, 7, "--outdated", "save", "--doubtful", "save").failedWith(ErrorCode.CONFLICT, "has replaced a newer one of 1 salvaged key ('b')");
     }
 
     /** The folders of two eras begin with the same lost changes. */
     @Test
     void aShorterSalvageThatIsSavedAfterALongerOneSetsNoKeyBack() throws IOException {
-        String begun = resumeOf(put(0, 5, "--outdated", "save"));
+        put(0, 5, "--outdated", "save").succeeded();
 
-        put(0, 2, "--outdated", "save").failedWith(ErrorCode.CONFLICT, "2 salvaged keys");
-        put(0, 2, "--outdated", "save", "--resume", begun).succeeded();
+        put(0, 2, "--outdated", "save").succeeded();
 
         assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "n=1", "a=2", "b=2");
     }
 
-    /** A known issue, so it is expected to fail at its symptom. Once it does not, remove its line from the README. */
     @Test
     void aResumedPutRepeatsNoLineWithoutAKey() throws IOException {
-        Path file = Files.writeString(
-                folder.resolve(table),
-                "{\"key\": null, \"partition\": 0, \"timestamp\": 1, \"value\": \"keyless\", \"salvaged\": \"%s\"}"
-                        .formatted(new Salvaged(0, 7, 2, 0, 1, 1, 0, 0)));
-        shell.run("put", table, "--file", file).succeeded();
+        lost = List.of("=keyless", "=keyless");
+        put(0, 1).succeeded();
 
-        shell.run("put", table, "--file", file, "--resume", "0").succeeded();
+        put(0, 2).succeeded();
 
-        long saved = read().stream().filter(each -> each.endsWith("=keyless")).count();
-        assertThatThrownBy(() -> assertThat(saved).isLessThan(2))
-                .as("the bug seems to be fixed")
-                .isInstanceOf(AssertionError.class);
+        assertThat(read()).containsExactly("n=newer", "=keyless", "=keyless");
     }
 
-    /** A known issue too. The other writer's value is the one that the put would have saved next. */
+    /** The other writer's value is the one that the put would have saved next. */
     @Test
     void aResumedPutKeepsAnEqualValueOfAWriterThatWasNotPaused() throws IOException {
-        String begun = resumeOf(skip(0, 3));
+        skip(0, 3).succeeded();
         write("a", "2");
 
-        skip(0, 7, "--resume", begun);
+        skip(0, 7).succeeded();
 
-        List<String> ofTheKey =
-                read().stream().filter(each -> each.startsWith("a=")).toList();
-        assertThat(ofTheKey).startsWith("a=1", "a=2");
-        assertThatThrownBy(() -> assertThat(ofTheKey).endsWith("a=2"))
-                .as("the bug seems to be fixed")
-                .isInstanceOf(AssertionError.class);
+        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "a=2", "b=2", "b=3");
     }
 
-    /** So is this. */
     @Test
-    void aResumedSaveRepeatsNoLineOfAKeyThatSuchAWriterHasChanged() throws IOException {
-        String begun = resumeOf(put(0, 2, "--outdated", "save"));
+    void aResumedSaveRepeatsNoLineOfAKeyThatAnotherWriterHasChanged() throws IOException {
+        put(0, 2, "--outdated", "save").succeeded();
         write("b", "newer");
 
-        put(0, 7, "--outdated", "save", "--resume", begun).succeeded();
+        put(0, 7, "--outdated", "save").succeeded();
 
-        List<String> saved = read();
-        assertThat(saved).contains("b=1", "b=2").endsWith("b=3");
-        assertThatThrownBy(() -> assertThat(saved).containsOnlyOnce("b=1"))
-                .as("the bug seems to be fixed")
-                .isInstanceOf(AssertionError.class);
+        assertThat(read()).containsExactly("n=newer", "a=1", "b=1", "b=newer", "n=1", "a=2", "b=2", "a=1", "b=3");
     }
 
-    private Shell.Result skip(int from, int to, String... options) throws IOException {
-        return put(
-                from,
-                to,
-                Stream.concat(Stream.of("--outdated", "skip"), Stream.of(options))
-                        .toArray(String[]::new));
+    @Test
+    void aChangeThatWasSalvagedTwiceIsSavedOnce() throws IOException {
+        put(0, 1).succeeded();
+        String again = "{\"key\": \"a\", \"value\": \"%s\", \"headers\": {\"braid.salvaged\": \"%s\"}, \"salvaged\": \"%s\"}";
+        Path file = Files.write(folder.resolve(table), List.of(
+                again.formatted("1", originOf(0).id(), originOf(100)),
+                again.formatted("with a copied header", originOf(0).id(), originOf(101))));
+
+        shell.run("put", table, "--file", file).succeeded();
+
+        assertThat(read()).containsExactly("n=newer", "a=1", "a=with a copied header");
+    }
+
+    @Test
+    void aWriteBetweenTheComparisonAndTheSavingIsReportedUntilItIsRepeated() throws IOException {
+        assertThat(refusalOfAPutAround(() -> write("a", "concurrent"))).hasMessageContaining("has replaced a newer one of 1 salvaged key ('a')");
+
+        put(0, 1).failedWith(ErrorCode.CONFLICT, "has replaced a newer one");
+        write("a", "concurrent");
+        put(0, 1).succeeded();
+    }
+
+    @Test
+    void aSecondPutAtTheSameTimeIsReported() throws IOException {
+        Path file = Files.writeString(folder.resolve(table), lineOf(0));
+
+        assertThat(refusalOfAPutAround(() -> shell.run("put", table, "--file", file).succeeded())).hasMessageContaining("1 change twice");
+    }
+
+    /** Takes the steps of a put of the first line, with something else before the line is saved. */
+    private BraidException refusalOfAPutAround(Runnable meanwhile) throws IOException {
+        try (BraidClient client = BraidClient.connect(cluster.servers())) {
+            var filter = new SalvageFilter(client, client.await(client.describe(table)), Duration.ofMinutes(1), null, null);
+            var line = ChangeParser.parse(lineOf(0), null);
+            filter.note(line);
+            filter.compare();
+            meanwhile.run();
+            assertThat(filter.isWanted(line)).isTrue();
+            client.await(client.writer().write(table, line.decode()));
+            return catchThrowableOfType(BraidException.class, filter::verify);
+        }
+    }
+
+    private Shell.Result skip(int from, int to) throws IOException {
+        return put(from, to, "--outdated", "skip");
     }
 
     private Shell.Result put(int from, int to, String... options) throws IOException {
-        List<String> lines = new ArrayList<>();
-        for (int i = from; i < to; i++) {
-            String[] change = LOST.get(i).split("=", -1);
-            lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
-                    .formatted(change[0], change[1], new Salvaged(0, 7, firstStamp + i, 0, i + 1, 1, 0, i)));
-        }
-        Path file = Files.write(folder.resolve(table), lines);
+        Path file = Files.write(folder.resolve(table), IntStream.range(from, to).mapToObj(this::lineOf).toList());
         return shell.run(Stream.concat(Stream.of("put", table, "--file", file), Stream.of(options))
                 .toArray());
     }
 
-    /** Returns the last number that the command advised. */
-    private static String resumeOf(Shell.Result result) {
-        Matcher advice = Pattern.compile("--resume (\\d+)\\.\\R").matcher(result.err());
-        assertThat(advice.find()).as(result.err()).isTrue();
-        return advice.group(1);
+    private String lineOf(int number) {
+        String[] change = lost.get(number).split("=", -1);
+        String key = change[0].isEmpty() ? "null, \"partition\": 0, \"timestamp\": 1" : '"' + change[0] + '"';
+        return "{\"key\": %s, \"value\": \"%s\", \"salvaged\": \"%s\"}".formatted(key, change[1], originOf(number));
+    }
+
+    private static Salvaged originOf(int line) {
+        return new Salvaged(0, 7, 2 + line, 0, 1 + line, 1, 0);
     }
 
     private void write(String key, String value) {
@@ -228,7 +236,7 @@ class InterruptedSalvageTest {
 
     private List<String> read() {
         return shell.run("tail", table, "--from", "earliest", "--until-now", "--json").jsonLines().stream()
-                .map(line -> line.get("key").asText() + "=" + line.get("value").asText())
+                .map(line -> line.get("key").asText("") + "=" + line.get("value").asText())
                 .toList();
     }
 }

@@ -94,6 +94,7 @@ class SalvageCommandTest {
                 cluster.start(node);
             }
             cluster.awaitReady();
+            shell.run("group", "accept-new", "--force").succeeded();
 
             assertThat(before.get(0).values().stream().mapToInt(List::size).sum())
                     .isGreaterThan(WRITES);
@@ -126,7 +127,7 @@ class SalvageCommandTest {
             assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "new", "lost");
 
             shell.run("put", "orders", "--file", file, "--outdated", "save").succeeded();
-            assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "new", "lost", "lost", "old");
+            assertThat(read(cluster)).map(Change::valueText).containsExactly("kept", "new", "lost", "old");
         }
     }
 
@@ -160,7 +161,7 @@ class SalvageCommandTest {
     }
 
     @Test
-    void aSalvageFromBeforeTheLastRecoveryIsRefused(@TempDir Path folder) throws Exception {
+    void aSalvageFromBeforeTheLastRecoveryReplacesNoValueOfALaterOne(@TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3))) {
             Shell shell = new Shell(cluster.servers());
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
@@ -183,10 +184,11 @@ class SalvageCommandTest {
             }
 
             shell.run("put", "orders", "--file", folder.resolve("second")).succeeded();
-            for (String outdated : List.of("skip", "save", "time")) {
+            for (String outdated : List.of("skip", "save")) {
                 shell.run("put", "orders", "--file", folder.resolve("first"), "--outdated", outdated)
-                        .failedWith(ErrorCode.CONFLICT, "salvage again");
+                        .failedWith(ErrorCode.CONFLICT, "another salvage", "--doubtful");
             }
+            shell.run("put", "orders", "--file", folder.resolve("first"), "--doubtful", "skip").succeeded();
 
             assertThat(read(cluster)).map(Change::valueText).containsExactly("second");
         }
@@ -227,9 +229,9 @@ class SalvageCommandTest {
             Path file = Files.write(
                     folder.resolve("orders.jsonl"),
                     List.of(
-                            line.formatted("kept", new Salvaged(0, 7, stamp, 0, 1, Stamps.NONE, 0, 0)),
-                            line.formatted("lost", new Salvaged(0, 7, stamp + 1, 0, 2, Stamps.NONE, 0, 1)),
-                            line.formatted("kept", new Salvaged(0, 7, stamp + 2, 0, 3, Stamps.NONE, 0, 2))));
+                            line.formatted("kept", new Salvaged(0, 7, stamp, 0, 1, Stamps.NONE, 0)),
+                            line.formatted("lost", new Salvaged(0, 7, stamp + 1, 0, 2, Stamps.NONE, 0)),
+                            line.formatted("kept", new Salvaged(0, 7, stamp + 2, 0, 3, Stamps.NONE, 0))));
 
             shell.run("put", "orders", "--file", file).succeeded();
 
@@ -328,7 +330,7 @@ class SalvageCommandTest {
                                         .formatted(
                                                 Arrays.toString(record.key()),
                                                 Arrays.hashCode(record.value()),
-                                                Arrays.toString(record.headers().toArray()),
+                                                Arrays.stream(record.headers().toArray()).filter(header -> !header.key().equals("braid.salvaged")).toList(),
                                                 Math.min(record.timestamp(), 2_000))));
             }
         }
