@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.model.Stamps;
+import java.util.BitSet;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -33,7 +35,11 @@ public final class GroupWorker implements Source {
     private final HeldStreams holdings;
     private final Membership membership;
     private volatile Optional<Instant> trimmedBySize = Optional.empty();
+    private final BitSet streamsWithOwnCursor = new BitSet();
     private @Nullable Batch inHand;
+
+    /** The stamp at which the group starts, once a saved cursor has shown that the copy began before that. */
+    private long lateStart = Stamps.NONE;
 
     /** The next batch, which waits for the coordinator's word on a recovery. */
     private @Nullable Batch withheld;
@@ -95,6 +101,7 @@ public final class GroupWorker implements Source {
         // Asked first, since an answer that renews the lease may also bring chores. Own cursors are fenced by epoch.
         boolean mayRead = options.store != null || membership.hasLease();
         doChores();
+        requireNoStreamSkips();
         if (!mayRead) {
             intake.inbox.sleep();
             return null;
@@ -121,7 +128,7 @@ public final class GroupWorker implements Source {
      * gone.
      */
     public void done(Cursor cursor) {
-        intake.checkIsOwn(cursor);
+        intake.checkIsOwn(cursor.withFirstLayout(cursor.firstLayout()));
         if (holdings.markDone(cursor)) {
             reportSoon();
         }
@@ -230,8 +237,15 @@ public final class GroupWorker implements Source {
                     ErrorCode.CURSOR_FOREIGN,
                     "The store gave a cursor of stream %d for stream %d.".formatted(start.stream(), grant.stream()));
         }
-        requireNoGrowthBetween(start, grant.start().position());
-        holdings.onOpened(holding, intake.open(start, grant.epoch()), start, options.store != null);
+        // A cursor that does not say which layout it is of follows moves, as its group does.
+        Cursor followingMoves = start.withFirstLayout(start.firstLayout());
+        holdings.onOpened(holding, intake.open(followingMoves, grant.epoch()), followingMoves, options.store != null);
+        if (own != null) {
+            streamsWithOwnCursor.set(grant.stream());
+            if (own.compareTo(grant.start()) < 0 && !Start.earliest().isSurely(grant.start(), feed(), intake.scan.dates())) {
+                lateStart = grant.start().position().stamp();
+            }
+        }
     }
 
     /** A loss can bring back a dropped group in place of its successor, which may have started earlier or later. */
@@ -245,25 +259,21 @@ public final class GroupWorker implements Source {
         }
     }
 
-    /** The streams that a resize added would begin at the group's start, and so skip what this one gave them. */
-    private void requireNoGrowthBetween(Cursor own, Position groupStart) {
-        if (own.stream() < 0
-                || own.feedIdentity() != feed().identity()
-                || !own.position().isBefore(groupStart)) {
+    /** In a copy that is older than its group, a stream without a saved cursor would skip its changes up to the group's start. */
+    private void requireNoStreamSkips() {
+        if (lateStart == Stamps.NONE) {
             return;
         }
-        int whenSaved = feed().layoutAt(own.position().stamp()).streams();
-        for (HandOff handOff : feed().handOffsAfter(own.stream(), own.position())) {
-            int firstNew = Math.max(whenSaved, feed().layoutAt(handOff.stamp()).streams());
-            if (handOff.stamp() < groupStart.stamp() && handOff.streams() > firstNew) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        ("The saved cursor of stream %d is from before a resize, and group '%s' starts after that, so the new streams"
-                                        + " would skip changes. Drop the group, and start at earliest. If a stream from %d up got its first"
-                                        + " cursor after this group's start, delete that cursor beforehand.")
-                                .formatted(own.stream(), options.group, firstNew));
-            }
+        int unproven = streamsWithOwnCursor.nextClearBit(0);
+        if (feed().keptLayouts().stream().anyMatch(layout -> layout.since() <= lateStart && unproven < layout.streams())) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("A saved cursor is older than the start of group '%s', and this worker has been given none for stream %d, which may"
+                                    + " therefore skip changes. Drop the group, and start at earliest. Beforehand, delete the cursor of"
+                                    + " any stream that got its first one in this group.")
+                            .formatted(options.group, unproven));
         }
+        lateStart = Stamps.NONE;
     }
 
     private void release(HeldStream holding) {

@@ -263,6 +263,7 @@ final class SeekPlanner {
                         "The cursor is of stream %d, not %d.",
                         cursor.stream(),
                         stream);
+                cursor.requireKnownLayout(feed);
                 moved.add(cursor);
             } else {
                 Lineage lineage = cursor.lineage().withEpoch(Lineage.UNKNOWN_EPOCH);

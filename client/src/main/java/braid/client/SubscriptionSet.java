@@ -189,6 +189,9 @@ final class SubscriptionSet {
                     "The cursor is not from '%s' of this cluster, but from another feed, or one that was made anew."
                             .formatted(feed.name()));
         }
+        if (!firstLayout) {
+            cursor.requireKnownLayout(feed);
+        }
     }
 
     private void place() {

@@ -13,8 +13,10 @@ import java.util.Base64;
  * @param feedIdentity the feed's {@link Feed#identity()}, which no other feed or cluster shares
  * @param stream a stream's number, or one of the other choices of {@link View#stream()}
  * @param firstLayout whether it is of a numbered stream as the {@linkplain View#firstLayout() first layout} has it
+ * @param hidesLayout whether it may be of either kind of stream. Releases up to 0.4.0 did not mark the first layout's cursors, and
+ *     only an epoch tells those from the others.
  */
-public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout)
+public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout, boolean hidesLayout)
         implements Comparable<Cursor> {
     public static final int BYTES = 48;
 
@@ -27,6 +29,9 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     /** Added to the stored number of a stream of the first layout. */
     private static final int FIRST_LAYOUT = 1 << 30;
 
+    /** Added to the stored start of a cursor that follows moves and has no epoch. It comes after all that decides the order. */
+    private static final long FOLLOWS_MOVES = Long.MIN_VALUE;
+
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     private static final String SORTED = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 
@@ -37,6 +42,11 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         requireValid(position, lineage);
         lineage = lineage.at(position);
         firstLayout &= stream >= 0; // The whole feed and a partition are the same in every layout.
+        hidesLayout &= needsMark(stream, lineage, firstLayout);
+    }
+
+    public Cursor(long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout) {
+        this(feedIdentity, stream, position, lineage, firstLayout, false);
     }
 
     public Cursor(long feedIdentity, int stream, Position position, Lineage lineage) {
@@ -65,12 +75,27 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
     public Cursor pastHandOff() {
         return new Cursor(
-                feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()), firstLayout);
+                feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()), firstLayout, hidesLayout);
     }
 
     /** Returns the same point in the stream of this number as the first layout has it, or as it follows moves. */
     public Cursor withFirstLayout(boolean first) {
         return new Cursor(feedIdentity, stream, position, lineage, first);
+    }
+
+    /** Throws {@code CURSOR_FOREIGN} if it {@link #hidesLayout}, and the two kinds of its stream have parted before it. */
+    public void requireKnownLayout(Feed feed) {
+        if (!hidesLayout || feedIdentity != feed.identity() || stream >= feed.layouts().get(0).streams()) {
+            return;
+        }
+        HandOff first = feed.nextHandOff(stream, Position.START);
+        if (feed.horizonOf(stream) != Stamps.NONE || (first != null && Position.endOf(first.stamp()).isBefore(position))) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    ("This cursor of an earlier release does not say whether its stream follows moves. If a Java reader with"
+                                    + " firstLayout() gave it, use %s in its place. Otherwise use %s.")
+                            .formatted(withFirstLayout(true), withFirstLayout(false)));
+        }
     }
 
     public byte[] toBytes() {
@@ -83,7 +108,8 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         out.writeFixed(position.sequence(), 6);
         out.writeFixed(lineage.recoveries(), 2);
         out.writeFixed(lineage.leaderEpoch(), 4);
-        out.writeFixed(lineage.earliestAt(), 8);
+        boolean isMarked = needsMark(stream, lineage, firstLayout) && !hidesLayout;
+        out.writeFixed(lineage.earliestAt() | (isMarked ? FOLLOWS_MOVES : 0), 8);
         out.writeFixed(out.view().checksum(), 4);
         return out.toArray();
     }
@@ -99,17 +125,18 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         int stream = (int) in.readFixed(4);
         Position position = new Position(in.readFixed(8), in.readFixed(5), in.readFixed(6));
         int recoveries = (int) in.readFixed(2);
-        Lineage lineage = bytes.length == SHORT_BYTES
-                ? Lineage.of(recoveries)
-                : new Lineage(recoveries, (int) in.readFixed(4), in.readFixed(8));
+        int epoch = bytes.length == SHORT_BYTES ? Lineage.UNKNOWN_EPOCH : (int) in.readFixed(4);
+        long start = bytes.length == SHORT_BYTES ? Stamps.NONE : in.readFixed(8);
+        Lineage lineage = new Lineage(recoveries, epoch, start & ~FOLLOWS_MOVES);
+        boolean isMarked = (start & FOLLOWS_MOVES) != 0;
+        boolean firstLayout = stream >= FIRST_LAYOUT;
         if ((int) in.readFixed(4) != new Bytes(bytes, 0, bytes.length - 4).checksum()) {
             throw damaged("its checksum does not match");
         }
-        if (version != VERSION || lineage.earliestAt() < 0) { // The sign is reserved for other kinds of start.
+        if (version != VERSION || (isMarked && !needsMark(stream, lineage, firstLayout))) {
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
-        boolean firstLayout = stream >= FIRST_LAYOUT;
-        return new Cursor(feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout);
+        return new Cursor(feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */
@@ -133,6 +160,10 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     @Override
     public int compareTo(Cursor other) {
         return position.compareTo(other.position);
+    }
+
+    private static boolean needsMark(int stream, Lineage lineage, boolean firstLayout) {
+        return stream >= 0 && !firstLayout && !lineage.hasEpoch();
     }
 
     private static byte[] translation(String from, String to) {

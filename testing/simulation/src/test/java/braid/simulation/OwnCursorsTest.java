@@ -13,12 +13,12 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A copy keeps its own cursors, and goes on under a new group after its feed was resized. */
+/** A copy keeps its own cursors, and goes on under a new group, which starts later than they are. */
 class OwnCursorsTest extends Story {
     private final Map<Integer, Cursor> saved = new HashMap<>();
 
     @Test
-    void itIsRefusedIfNewStreamsWouldBeginPastTheirHandOff() {
+    void aCopyIsRefusedIfNewStreamsWouldBeginPastTheirHandOff() {
         stopAndResizeTo(4);
 
         assertRefused(ErrorCode.CONFLICT, () -> copy("second", Start.latest()));
@@ -26,17 +26,39 @@ class OwnCursorsTest extends Story {
     }
 
     @Test
-    void butGoesOnIfTheFeedHasShrunk() {
+    void aCopyGoesOnIfTheFeedHasShrunk() {
         stopAndResizeTo(1);
 
         assertThat(copy("second", Start.latest())).isEqualTo(100);
     }
 
     @Test
-    void orHasOnlyGrownBack() {
+    void aCopyGoesOnIfTheFeedHasOnlyGrownBack() {
         stopAndResizeTo(1, 2);
 
         assertThat(copy("second", Start.latest())).isEqualTo(100);
+    }
+
+    @Test
+    void aCopyIsRefusedIfOnlyItsOldStreamsHavePassedTheResize() {
+        start(3, 2, 20, 2);
+        copy("first", Start.latest());
+        world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(4)));
+        copy("first", Start.latest());
+        saved.remove(3); // It had only empty batches, which need not be saved.
+        save(100, i -> "key" + i);
+
+        assertRefused(ErrorCode.CONFLICT, () -> copy("second", Start.latest()));
+        assertThat(copy("third", Start.earliest())).isEqualTo(100);
+    }
+
+    @Test
+    void aCopyIsRefusedIfAnIdleStreamHasSavedNoCursor() {
+        stopAndResizeTo();
+        saved.remove(1);
+
+        assertRefused(ErrorCode.CONFLICT, () -> copy("second", Start.latest()));
+        assertThat(copy("third", Start.earliest())).isEqualTo(100);
     }
 
     private void stopAndResizeTo(int... sizes) {
