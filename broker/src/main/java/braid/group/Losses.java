@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.model.Lineage;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -85,7 +86,7 @@ final class Losses {
         Shard shard = coordinator.shard;
         boolean isMember = coordinator.sessions.has(sync.member());
         if (sync.known() instanceof JoinedAfter joined) {
-            CompletableFuture<Void> sameHistory = isMember ? completedFuture(null) : checkJoin(shard, joined);
+            CompletableFuture<Void> sameHistory = isMember && !seemsLost(shard, joined.logEnd()) ? completedFuture(null) : checkJoin(shard, joined);
             return sameHistory
                     .thenRun(() -> requireNoRecovery(shard, joined.recoveries()))
                     .thenCompose(none -> checkFirstCommit(coordinator, sync, joined))
@@ -185,6 +186,13 @@ final class Losses {
         if (catalog.wasRecoveredSince(known, shard.id())) {
             throw workerIsUnsafe();
         }
+    }
+
+    /** A member that the disks had before a rollback shows it by the point of its last commit. */
+    private static boolean seemsLost(Shard shard, @Nullable LogEnd point) {
+        return point != null
+                && (point.stamp() > shard.closedStamp()
+                        || Lineage.conflict(point.epoch(), shard.marks().epochAt(point.stamp())));
     }
 
     private boolean hasKept(Shard shard, LogEnd logEnd) {

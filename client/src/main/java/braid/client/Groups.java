@@ -238,7 +238,8 @@ public final class Groups {
         });
     }
 
-    private CompletableFuture<Located> locate(String group, Start start, Described described) {
+    /** For a frontend: finds where a new group starts. */
+    public CompletableFuture<Located> locate(String group, Start start, Described described) {
         return start.locateForGroup(
                 described, client.loop(), client::call, () -> client.call(new GetGroupTicket(group)));
     }
@@ -274,7 +275,7 @@ public final class Groups {
     }
 
     /** Fixing a start may ask every shard, so that is done only if the group turns out to be new. */
-    static <T> CompletableFuture<T> makingIfNew(
+    public static <T> CompletableFuture<T> makingIfNew(
             Function<@Nullable Located, CompletableFuture<T>> request,
             @Nullable Supplier<CompletableFuture<Located>> start) {
         return request.apply(null)

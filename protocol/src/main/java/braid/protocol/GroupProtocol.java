@@ -171,7 +171,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * How things stood when a worker joined that keeps no cursors.
      *
      * @param checksum of the last of the recoveries
-     * @param logEnd null if it is not known
+     * @param logEnd at its join or its last commit, or null if it is not known
      */
     @Tag(197)
     public record JoinedAfter(

@@ -1,5 +1,7 @@
 package braid.http;
 
+import org.jspecify.annotations.Nullable;
+import braid.model.LogPoint;
 import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.json.Receipt;
@@ -34,11 +36,21 @@ final class BodyWrite {
         CompletableFuture<Ack> save(Part part, int index);
     }
 
+    /**
+     * What became of a request.
+     *
+     * @param changes where each line was saved, or null if this is a retry and a shard has forgotten that
+     * @param reached by shard, the point in its log of the request's last part
+     */
+    record Outcome(@Nullable List<Saved> changes, Map<Integer, LogPoint> reached) {}
+
     private final Assurance assurance;
     private final Parts parts;
     private final int[] partitions;
     private final Saved[] saved;
     private final Map<Part, List<Integer>> lines = new HashMap<>();
+    private final Map<Integer, LogPoint> reached = new HashMap<>();
+    private boolean lacksSequences;
 
     BodyWrite(FrontendContext context, Feed feed, List<ChangeInput> changes) {
         Table table = feed.tables().get(0);
@@ -67,7 +79,7 @@ final class BodyWrite {
     }
 
     /** Saves the changes. A shard's parts go one after the other, since it would let a later one overtake. */
-    CompletableFuture<List<Saved>> save(Sender sender) {
+    CompletableFuture<Outcome> save(Sender sender) {
         List<CompletableFuture<Void>> shards = new ArrayList<>();
         parts.byShard().forEach((shard, inOrder) -> {
             CompletableFuture<Void> earlier = CompletableFuture.completedFuture(null);
@@ -84,16 +96,17 @@ final class BodyWrite {
             if (doubt != null) {
                 throw doubt;
             }
-            return Arrays.asList(saved);
+            return new Outcome(lacksSequences ? null : Arrays.asList(saved), reached);
         });
     }
 
     private void note(List<Integer> ofPart, Ack ack) {
         assurance.onPartSaved(ack.shard());
-        for (int i = 0; i < ofPart.size(); i++) {
+        reached.put(ack.shard(), ack.point());
+        lacksSequences |= ack.sequences().length == 0;
+        for (int i = 0; i < ofPart.size() && !lacksSequences; i++) {
             int line = ofPart.get(i);
-            long sequence = ack.sequences().length == 0 ? Receipt.UNKNOWN_SEQUENCE : ack.sequences()[i];
-            saved[line] = new Saved(partitions[line], sequence, ack.stamp(), ack.savedAt());
+            saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp(), ack.savedAt());
         }
     }
 }

@@ -130,7 +130,9 @@ final class ReadRoutes {
                                     : checkpoint.apply(ifNew.orElseThrow()));
                 })
                 .thenApply(saved ->
-                        given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
+                        given.filter(cursor -> !isBehind(cursor, saved))
+.map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
+.orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
         exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
     }
@@ -150,14 +152,10 @@ final class ReadRoutes {
         Groups groups = exchange.groups();
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
             long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
-            Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch);
-            return join.get()
-                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
-                            ? tryStart(exchange, ReadOptions.feed(feed).from(start))
-                                    .thenCompose(tried -> groups.forWorkers().checkpoints(exchange.name(), feed, start))
-                                    .thenCompose(made -> join.get())
-                            : CompletableFuture.failedFuture(failure));
+            return Groups.makingIfNew(
+                    at -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch, at),
+                    () -> tryStart(exchange, ReadOptions.feed(feed).from(start))
+                            .thenCompose(tried -> groups.locate(exchange.name(), start, described)));
         }));
     }
 

@@ -8,7 +8,7 @@ import braid.wire.Bytes;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
-/** The name of an HTTP worker. It is all that a worker keeps, so it says in which history the worker joined. */
+/** The name of an HTTP worker. It is all that a worker keeps, so it says in which history the worker joined or last committed. */
 record WorkerId(long member, JoinedAfter joined) {
     /** The ids of earlier releases have only the member. */
     private static final Pattern FORM = Pattern.compile("[0-9a-f]{16}([0-9a-f]{38})?");
@@ -26,6 +26,13 @@ record WorkerId(long member, JoinedAfter joined) {
         int checksum = (int) in.readFixed(4);
         return new WorkerId(
                 member, new JoinedAfter(recoveries, checksum, new LogEnd(in.readFixed(8), (int) in.readFixed(4))));
+    }
+
+    /** Returns the id that a commit's answer gives. One of an earlier release knows too little to be renewed. */
+    WorkerId after(LogEnd commit) {
+        return joined.logEnd() == null
+                ? this
+                : new WorkerId(member, new JoinedAfter(joined.recoveries(), joined.checksum(), commit));
     }
 
     @Override

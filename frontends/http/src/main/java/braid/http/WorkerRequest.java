@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.protocol.ReadProtocol.Located;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -68,6 +69,8 @@ final class WorkerRequest {
 
     private record Commit(String worker, List<Progress> streams) {}
 
+    private record Committed(boolean committed, String worker) {}
+
     /** An epoch is text, since JavaScript would round it. */
     private record Progress(int stream, String epoch, String cursor) {}
 
@@ -99,7 +102,8 @@ final class WorkerRequest {
             Described described,
             Optional<String> name,
             int sessionMillis,
-            long minEpoch) {
+            long minEpoch,
+            @Nullable Located start) {
         String group = exchange.name();
         Member member = new Member(
                 number,
@@ -110,7 +114,7 @@ final class WorkerRequest {
                 .change(
                         group,
                         ticket -> new Join(
-                                group, described.feed().id(), Kind.CHECKPOINTS, member, null, ticket, minEpoch))
+                                group, described.feed().id(), Kind.CHECKPOINTS, member, start, ticket, minEpoch))
                 .thenApply(joined -> {
                     joined.trimmedBySize().ifPresent(ReadRoutes.trimHeaderOf(exchange));
                     return new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd());
@@ -135,7 +139,7 @@ final class WorkerRequest {
                 throw new BraidException(
                         ErrorCode.FENCED, "The worker has lost a stream of this page, whose checkpoint did not move.");
             }
-            return Map.of("committed", true);
+            return new Committed(true, id.after(synced.logEnd()).toString());
         });
     }
 

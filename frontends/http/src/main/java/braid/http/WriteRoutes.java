@@ -1,5 +1,7 @@
 package braid.http;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -40,7 +42,9 @@ final class WriteRoutes {
 
     private static final long PATIENCE_MICROS = Site.PATIENCE.toMillis() * 1000;
 
-    private record Written(int saved, List<Receipt> changes) {}
+    /** A retry whose sequence numbers are forgotten has {@code alreadySaved} in place of the changes. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Written(int saved, @Nullable Boolean alreadySaved, @Nullable List<Receipt> changes, @Nullable String writer) {}
 
     private record NewWriter(String writer) {}
 
@@ -105,7 +109,7 @@ final class WriteRoutes {
         }
         Authenticator.Way way = wayOf(exchange, body);
         WriteScope errand = startErrand(exchange, writer.isPresent());
-        CompletableFuture<List<Saved>> saved = writer.isPresent()
+        CompletableFuture<BodyWrite.Outcome> saved = writer.isPresent()
                 ? writeOnce(
                         exchange, way.sender(), patienceMicros, errand, writer.get(), number.orElseThrow() + 1, changes)
                 : writePlainly(exchange, way.plain(), patienceMicros, errand, changes);
@@ -117,13 +121,16 @@ final class WriteRoutes {
         exchange.onEnd(() -> {
             var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
         });
-        exchange.reply(
-                HttpResponseStatus.OK,
-                saved.thenApply(all -> new Written(
-                        all.size(),
-                        all.stream()
-                                .map(one -> Receipt.of(exchange.name(), one))
-                                .toList())));
+        int count = changes.size();
+        exchange.reply(HttpResponseStatus.OK, saved.thenApply(outcome -> answer(exchange.name(), count, outcome, writer)));
+    }
+
+    private static Written answer(String table, int count, BodyWrite.Outcome outcome, Optional<WriterId> writer) {
+        String renewed = writer.map(id -> id.after(outcome.reached()).toString()).orElse(null);
+        List<Saved> changes = outcome.changes();
+        return changes == null
+                ? new Written(count, true, null, renewed)
+                : new Written(count, null, changes.stream().map(one -> Receipt.of(table, one)).toList(), renewed);
     }
 
     /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
@@ -138,7 +145,7 @@ final class WriteRoutes {
         return errand;
     }
 
-    private CompletableFuture<List<Saved>> writePlainly(
+    private CompletableFuture<BodyWrite.Outcome> writePlainly(
             Exchange exchange,
             PlainSessions sessions,
             long patienceMicros,
@@ -160,7 +167,7 @@ final class WriteRoutes {
                         site.loop);
     }
 
-    private CompletableFuture<List<Saved>> writeOnce(
+    private CompletableFuture<BodyWrite.Outcome> writeOnce(
             Exchange exchange,
             BatchSender sender,
             long patienceMicros,
@@ -192,7 +199,7 @@ final class WriteRoutes {
                         site.loop);
     }
 
-    private CompletableFuture<List<Saved>> saveOnce(
+    private CompletableFuture<BodyWrite.Outcome> saveOnce(
             Exchange exchange,
             WriteScope errand,
             BatchSender sender,
@@ -212,7 +219,7 @@ final class WriteRoutes {
                         "This attempt saved nothing, but changes of an earlier one may be saved.")))
                 .thenComposeAsync(
                         checked -> write.save((part, index) -> sender.save(
-                                        errand, part, numbers.apply(index), deadline - site.loop.nowMicros())
+                                        errand, part, numbers.apply(index).following(writer.reached().get(part.shard())), deadline - site.loop.nowMicros())
                                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
                                         failure, number - 1, "Some of this request's changes may be saved.")))),
                         site.loop);
@@ -290,7 +297,8 @@ final class WriteRoutes {
                 now.stamp(),
                 now.recoveries(),
                 described.checksum(),
-                now.leaderEpochs().get(0));
+                now.leaderEpochs().get(0),
+ Map.of());
     }
 
     private static BraidException inDoubt(BraidException why) {

@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.model.Cursor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
@@ -23,8 +24,8 @@ final class WriterHistories {
 
     private final Loop loop;
 
-    /** Whether each writer's witness is lost. A rollback of whole disks restarts the node, so an answer stays true. */
-    private final Map<WriterId, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
+    /** Whether each witness is lost. A rollback of whole disks restarts the node, so an answer stays true. */
+    private final Map<Cursor, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
 
     WriterHistories(Loop loop) {
         this.loop = loop;
@@ -50,7 +51,7 @@ final class WriterHistories {
     }
 
     private CompletableFuture<Boolean> isWitnessLost(WriterId writer, int feed, BraidClient client) {
-        CompletableFuture<Boolean> known = answers.get(writer);
+        CompletableFuture<Boolean> known = answers.get(writer.witness());
         if (known != null && !known.isCompletedExceptionally()) {
             return known.isDone() ? known : completedFuture(false);
         }
@@ -59,7 +60,7 @@ final class WriterHistories {
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
                         ? completedFuture(true)
                         : CompletableFuture.failedFuture(failure));
-        answers.put(writer, answer);
+        answers.put(writer.witness(), answer);
         if (answers.size() > MOST_REMEMBERED) {
             answers.remove(answers.keySet().iterator().next());
         }

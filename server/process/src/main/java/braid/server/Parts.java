@@ -1,5 +1,7 @@
 package braid.server;
 
+import org.jspecify.annotations.Nullable;
+import braid.model.LogPoint;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
@@ -72,13 +74,20 @@ public final class Parts {
                             numbers.acknowledged,
                             content,
                             true,
-                            numbers.recoveries)
-                    .forTables(count * table.identity());
+                            numbers.recoveries, "", null, count * table.identity(), numbers.follows);
         }
     }
 
     /** A part's place in a sparse session. See {@link Batch}. */
-    public record Numbers(long session, long since, long number, long acknowledged, int recoveries) {}
+    public record Numbers(long session, long since, long number, long acknowledged, int recoveries, @Nullable LogPoint follows) {
+        public Numbers(long session, long since, long number, long acknowledged, int recoveries) {
+            this(session, since, number, acknowledged, recoveries, null);
+        }
+
+        public Numbers following(@Nullable LogPoint point) {
+            return new Numbers(session, since, number, acknowledged, recoveries, point);
+        }
+    }
 
     private final int partBytes;
     private final Feed feed;

@@ -106,7 +106,7 @@ final class SimHttpTeam {
         boolean leaving;
         boolean slow;
         private String id = "";
-        private boolean joinedBeforeBackup;
+        private int joins;
 
         Worker() {
             workersHired++;
@@ -115,7 +115,7 @@ final class SimHttpTeam {
         }
 
         private void join() {
-            joinedBeforeBackup = cluster.history.loss() == null;
+            joins++;
             http.call(
                     "POST " + GROUP + "/workers",
                     "{\"feed\":\"%s\",\"session\":\"2s\",\"from\":\"%s\"}".formatted(feed.name(), start()),
@@ -171,12 +171,9 @@ final class SimHttpTeam {
             Write write = http.identify(change);
             processed.add(write);
             log.onProcessed(write, cursor.position());
-            String member = id;
-            boolean isInBackup = joinedBeforeBackup;
-            // A worker keeps only its id, and one that the snapshot has too cannot show a rollback. A reader keeps
-            // nothing.
-            BooleanSupplier isGone = () ->
-                    whole || !workers.contains(this) || !id.equals(member) || (isInBackup && losses.wasRolledBack());
+            int joinsThen = joins;
+            // The reader of the whole feed keeps nothing by which it could show a rollback.
+            BooleanSupplier isGone = () -> whole || !workers.contains(this) || joins != joinsThen;
             losses.onProcessed(write, cursor.position(), isGone);
         }
 
@@ -197,6 +194,7 @@ final class SimHttpTeam {
                             !outdated || losses.mayHaveLostCheckpoints(),
                             "A worker committed a stream that another had been given",
                             body);
+                    id = whole ? id : answer.required("worker").asText();
                     page.required("changes").forEach(change -> committedWrites.add(http.identify(change)));
                     places.stream()
                             .map(SimHttp::cursorOf)

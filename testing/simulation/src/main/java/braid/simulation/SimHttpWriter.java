@@ -31,6 +31,9 @@ final class SimHttpWriter {
     private final boolean numbered;
     private final List<Wish> wishes = new ArrayList<>();
     private final Map<Table, String> writers = new HashMap<>();
+    /** By the id that each writer was made with. */
+    private final Map<String, String> newestIds = new HashMap<>();
+
     private final Map<Write, JsonNode> receipts = new LinkedHashMap<>();
     private final Map<String, WriterReports> reports = new LinkedHashMap<>();
     private int number;
@@ -100,9 +103,10 @@ final class SimHttpWriter {
         String body = writes.stream().map(SimHttpWriter::lineOf).collect(Collectors.joining("\n"));
         number++;
         if (numbered) {
-            http.call(path + "/changes?writer=" + writer + "&number=" + number, body, answer -> {
+            http.call(path + "/changes?writer=" + newestIds.getOrDefault(writer, writer) + "&number=" + number, body, answer -> {
                 if (SimHttp.errorIn(answer) == null) {
-                    reports.computeIfAbsent(writer, unused -> new WriterReports())
+                    newestIds.put(writer, answer.required("writer").asText());
+                    reports.computeIfAbsent(writer, unused -> new WriterReports(true))
                             .onSaved(writes);
                 }
                 onAnswer(writes, answer);

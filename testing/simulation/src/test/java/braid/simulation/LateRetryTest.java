@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import org.junit.jupiter.api.Test;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +12,8 @@ import java.util.stream.IntStream;
 
 /** An HTTP writer repeats a wide request after other writers have crowded out its receipt. */
 final class LateRetryTest extends Story {
-    @ExpectedToFail
-    void itGetsItsSequenceNumbersThoughItsChangesHaveExpired() {
+    @Test
+    void aRetryWhoseChangesHaveExpiredIsToldThatItWasAlreadySaved() {
         start(new Plan(3, 1, keeping(Duration.ofSeconds(60)), SMALL), 20, 1);
         world.await(cluster.operator.admin().createTable("wide", 20_000, "", 1));
         TwoStreamWorker http = new TwoStreamWorker(this);
@@ -31,7 +32,11 @@ final class LateRetryTest extends Story {
 
         assertThat(SimHttp.errorIn(again)).isNull();
         assertThat(read(ReadOptions.feed("wide").untilNow()).size()).isZero();
-        assertThat(again.findValue("sequence")).as(ExpectedToFail.SYMPTOM).isEqualTo(first.findValue("sequence"));
+        assertThat(first.has("already_saved")).isFalse();
+        assertThat(again.required("already_saved").asBoolean()).isTrue();
+        assertThat(again.has("changes")).isFalse();
+        assertThat(again.required("saved")).isEqualTo(first.required("saved"));
+        assertThat(again.required("writer")).isEqualTo(first.required("writer"));
     }
 
     private static String firstWriteOfANewWriter(TwoStreamWorker http) {

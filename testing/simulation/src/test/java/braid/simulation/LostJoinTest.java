@@ -1,15 +1,32 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-/** An HTTP worker joins while a forced recovery loses its group. The test replays a run, so any change to the system can alter it. */
-final class LostJoinTest {
-    @ExpectedToFail
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Test;
+
+/** An HTTP worker joins while its new group vanishes, as it does in a forced recovery. Here an operator keeps dropping it. */
+final class LostJoinTest extends Story {
+    private boolean isAnswered;
+
+    @Test
     void aJoinThatNamesItsStartIsNotToldToNameOne() {
-        Throwable failure = catchThrowable(() -> Simulation.run(65_014_898, line -> {}));
+        start(6, 2, 20, 2);
+        TwoStreamWorker http = new TwoStreamWorker(this);
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message().toString().contains("Join[") ? 300_000 : 0));
+        keepDropping(http.group);
 
-        assertThat(String.valueOf(failure)).as(ExpectedToFail.SYMPTOM).doesNotContain("must say where it starts");
-        assertThat(failure).isNull();
+        JsonNode joined = http.callAt(3, "POST /v1/groups/" + http.group + "/workers", "{\"feed\": \"changes\", \"from\": \"earliest\"}");
+        isAnswered = true;
+
+        assertThat(SimHttp.errorIn(joined)).as(joined.toString()).isNull();
+    }
+
+    private void keepDropping(String group) {
+        if (!isAnswered) {
+            var unused = cluster.operator.groups().drop(group);
+            world.schedule(50_000, () -> keepDropping(group));
+        }
     }
 }

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.junit.jupiter.api.Test;
+import com.fasterxml.jackson.databind.JsonNode;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,45 +12,54 @@ import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.List;
 
-/** Open bugs after a rollback of all disks, which the nodes cannot tell from a power cut. */
+/** What follows a rollback of all disks, which the nodes cannot tell from a power cut. */
 final class UnnamedRollbackTest extends Story {
     private final TwoStreamWorker http = new TwoStreamWorker(this);
 
-    @ExpectedToFail
+    @Test
     void anHttpWriterFromBeforeTheSnapshotIsTold() {
         start(3, 2, 20, 1);
-        String id = http.call("POST /v1/tables/orders/writers", "")
-                .required("writer")
-                .asText();
-        String write = "POST /v1/tables/orders/changes?writer=" + id + "&number=";
-        String change = "{\"key\":\"key\",\"value\":\"value\"}";
+        String id = writerIn(write(newWriter(), 1, 1));
         var snapshot = backUp();
-        assertThat(SimHttp.errorIn(http.call(write + 1, change))).isNull();
+        id = writerIn(write(id, 2, 1));
+        id = writerIn(write(id, 3, 0));
 
         rollBack(snapshot);
 
-        assertThat(SimHttp.errorIn(http.call(write + 2, change))).as(SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(SimHttp.errorIn(write(id, 4, 1))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(SimHttp.errorIn(write(id, 5, 0))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
-    @ExpectedToFail
-    void soIsAnHttpWorkerThatHasCommittedEveryPage() {
+    @Test
+    void anHttpWriterThatLostNothingGoesOn() {
         start(3, 2, 20, 1);
-        String id = http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
-                .required("worker")
-                .asText();
-        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + id;
+        String id = writerIn(write(newWriter(), 1, 1));
+
+        rollBack(backUp());
+
+        assertThat(SimHttp.errorIn(write(id, 2, 1))).isNull();
+    }
+
+    @Test
+    void anHttpWorkerThatHasCommittedEveryPageIsTold() {
+        start(3, 2, 20, 1);
+        String id = newWorker();
         var snapshot = backUp();
-        put("lost");
-        var page = http.call(read, "");
-        assertThat(page.required("changes").toString()).contains("lost");
-        assertThat(SimHttp.errorIn(http.call(
-                        "POST /v1/groups/team/checkpoints",
-                        page.required("commit").toString())))
-                .isNull();
+        id = processAChange(id);
 
         rollBack(snapshot);
 
-        assertThat(SimHttp.errorIn(http.call(read, ""))).as(SYMPTOM).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(readAs(id))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+    }
+
+    @Test
+    void anHttpWorkerThatLostNothingGoesOn() {
+        start(3, 2, 20, 1);
+        String id = processAChange(newWorker());
+
+        rollBack(backUp());
+
+        assertThat(SimHttp.errorIn(readAs(id))).isNull();
     }
 
     @ExpectedToFail
@@ -63,6 +74,36 @@ final class UnnamedRollbackTest extends Story {
         pass(60);
 
         assertThat(read(ReadOptions.feed("orders").untilNow())).as(SYMPTOM).hasSize(1);
+    }
+
+    private String newWriter() {
+        return writerIn(http.call("POST /v1/tables/orders/writers", ""));
+    }
+
+    private JsonNode write(String writer, int number, int shard) {
+        return http.call(
+                "POST /v1/tables/orders/changes?writer=" + writer + "&number=" + number,
+                "{\"key\":\"" + keyIn(shard) + "\",\"value\":\"value\"}");
+    }
+
+    private static String writerIn(JsonNode answer) {
+        return answer.required("writer").asText();
+    }
+
+    private String newWorker() {
+        return http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}").required("worker").asText();
+    }
+
+    private JsonNode readAs(String worker) {
+        return http.call("GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + worker, "");
+    }
+
+    /** Returns the worker's renewed id. */
+    private String processAChange(String worker) {
+        put("processed");
+        JsonNode page = readAs(worker);
+        assertThat(page.required("changes")).hasSize(1);
+        return http.call("POST /v1/groups/team/checkpoints", page.required("commit").toString()).required("worker").asText();
     }
 
     private void put(String value) {

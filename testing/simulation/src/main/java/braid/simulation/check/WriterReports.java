@@ -11,7 +11,17 @@ import org.jspecify.annotations.Nullable;
 /** What a numbered HTTP writer or an idempotent Kafka producer has been told, up to its first final error. */
 public final class WriterReports {
     private final List<Write> saved = new ArrayList<>();
+    private final boolean keepsPoints;
     private boolean wasTold;
+
+    /** For a writer that keeps no position, so that a rollback without a trace escapes it. */
+    public WriterReports() {
+        this(false);
+    }
+
+    public WriterReports(boolean keepsPoints) {
+        this.keepsPoints = keepsPoints;
+    }
 
     public void onSaved(List<Write> writes) {
         if (!wasTold) {
@@ -23,9 +33,9 @@ public final class WriterReports {
         wasTold = true;
     }
 
-    /** No shard acknowledges a write on top of a lost one. These writers keep no position, so a rollback without a trace escapes them. */
+    /** No shard acknowledges a write on top of a lost one. */
     public void verify(@Nullable Loss loss) {
-        if (loss == null || loss.isTraceless()) {
+        if (loss == null || (loss.isTraceless() && !keepsPoints)) {
             return;
         }
         Map<Integer, Write> lostByShard = new HashMap<>();
