@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.model.Lineage;
 import static braid.protocol.Arguments.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Lineage;
 import braid.model.LogPoint;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -86,7 +86,8 @@ final class Losses {
         Shard shard = coordinator.shard;
         boolean isMember = coordinator.sessions.has(sync.member());
         if (sync.known() instanceof JoinedAfter joined) {
-            CompletableFuture<Void> sameHistory = isMember && !seemsLost(shard, joined.logEnd()) ? completedFuture(null) : checkJoin(shard, joined);
+            CompletableFuture<Void> sameHistory =
+                    isMember && !seemsLost(shard, joined.logEnd()) ? completedFuture(null) : checkJoin(shard, joined);
             return sameHistory
                     .thenRun(() -> requireNoRecovery(shard, joined.recoveries()))
                     .thenCompose(none -> checkFirstCommit(coordinator, sync, joined))

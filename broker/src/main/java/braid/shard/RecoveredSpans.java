@@ -20,7 +20,9 @@ final class RecoveredSpans {
         context.dispatcher().serve(FindRecovered.class, (link, question) -> find(context, question));
         shards.serve(
                 ReadEraStart.class,
-                (shard, read) -> shard.close(Stamps.NONE).thenApply(closed -> new Stamped(Math.min(shard.eraStart().stamp(), closed + 1))));
+                (shard, read) -> shard.close(Stamps.NONE)
+                        .thenApply(
+                                closed -> new Stamped(Math.min(shard.eraStart().stamp(), closed + 1))));
     }
 
     private static CompletableFuture<Recovered> find(NodeContext context, FindRecovered question) {

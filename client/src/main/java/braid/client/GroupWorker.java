@@ -1,17 +1,15 @@
 package braid.client;
 
-import braid.model.Stamps;
-import java.util.BitSet;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.HandOff;
-import braid.model.Position;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.ReadProtocol.Described;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -242,7 +240,8 @@ public final class GroupWorker implements Source {
         holdings.onOpened(holding, intake.open(followingMoves, grant.epoch()), followingMoves, options.store != null);
         if (own != null) {
             streamsWithOwnCursor.set(grant.stream());
-            if (own.compareTo(grant.start()) < 0 && !Start.earliest().isSurely(grant.start(), feed(), intake.scan.dates())) {
+            if (own.compareTo(grant.start()) < 0
+                    && !Start.earliest().isSurely(grant.start(), feed(), intake.scan.dates())) {
                 lateStart = grant.start().position().stamp();
             }
         }
@@ -265,7 +264,8 @@ public final class GroupWorker implements Source {
             return;
         }
         int unproven = streamsWithOwnCursor.nextClearBit(0);
-        if (feed().keptLayouts().stream().anyMatch(layout -> layout.since() <= lateStart && unproven < layout.streams())) {
+        if (feed().keptLayouts().stream()
+                .anyMatch(layout -> layout.since() <= lateStart && unproven < layout.streams())) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("A saved cursor is older than the start of group '%s', and this worker has been given none for stream %d, which may"

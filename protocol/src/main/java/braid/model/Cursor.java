@@ -16,7 +16,8 @@ import java.util.Base64;
  * @param hidesLayout whether it may be of either kind of stream. Releases up to 0.4.0 did not mark the first layout's cursors, and
  *     only an epoch tells those from the others.
  */
-public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout, boolean hidesLayout)
+public record Cursor(
+        long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout, boolean hidesLayout)
         implements Comparable<Cursor> {
     public static final int BYTES = 48;
 
@@ -75,7 +76,12 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
     public Cursor pastHandOff() {
         return new Cursor(
-                feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()), firstLayout, hidesLayout);
+                feedIdentity,
+                stream,
+                Position.passed(position.stamp()),
+                lineage.past(position.stamp()),
+                firstLayout,
+                hidesLayout);
     }
 
     /** Returns the same point in the stream of this number as the first layout has it, or as it follows moves. */
@@ -85,11 +91,14 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
 
     /** Throws {@code CURSOR_FOREIGN} if it {@link #hidesLayout}, and the two kinds of its stream have parted before it. */
     public void requireKnownLayout(Feed feed) {
-        if (!hidesLayout || feedIdentity != feed.identity() || stream >= feed.layouts().get(0).streams()) {
+        if (!hidesLayout
+                || feedIdentity != feed.identity()
+                || stream >= feed.layouts().get(0).streams()) {
             return;
         }
         HandOff first = feed.nextHandOff(stream, Position.START);
-        if (feed.horizonOf(stream) != Stamps.NONE || (first != null && Position.endOf(first.stamp()).isBefore(position))) {
+        if (feed.horizonOf(stream) != Stamps.NONE
+                || (first != null && Position.endOf(first.stamp()).isBefore(position))) {
             throw new BraidException(
                     ErrorCode.CURSOR_FOREIGN,
                     ("This cursor of an earlier release does not say whether its stream follows moves. If a Java reader with"
@@ -136,7 +145,8 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         if (version != VERSION || (isMarked && !needsMark(stream, lineage, firstLayout))) {
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
-        return new Cursor(feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked);
+        return new Cursor(
+                feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */

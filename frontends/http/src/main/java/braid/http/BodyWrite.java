@@ -1,13 +1,11 @@
 package braid.http;
 
-import org.jspecify.annotations.Nullable;
-import braid.model.LogPoint;
 import braid.client.Saved;
 import braid.json.ChangeInput;
-import braid.json.Receipt;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.LogPoint;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one request, on their way to the shards. The same request becomes the same batches at any frontend. So if

@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reading a feed or a table: alone, from a group's checkpoint, or as one of its {@link WorkerRequest}s. */
@@ -129,10 +128,9 @@ final class ReadRoutes {
                                     ? CompletableFuture.completedFuture(tried)
                                     : checkpoint.apply(ifNew.orElseThrow()));
                 })
-                .thenApply(saved ->
-                        given.filter(cursor -> !isBehind(cursor, saved))
-.map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
-.orElse(saved))
+                .thenApply(saved -> given.filter(cursor -> !isBehind(cursor, saved))
+                        .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
+                        .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
         exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
     }

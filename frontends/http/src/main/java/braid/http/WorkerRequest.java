@@ -1,6 +1,5 @@
 package braid.http;
 
-import braid.protocol.ReadProtocol.Located;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -26,6 +25,7 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.ReadProtocol.Located;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;

@@ -1,7 +1,5 @@
 package braid.http;
 
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
@@ -25,6 +23,7 @@ import braid.server.PlainSessions;
 import braid.server.Values;
 import braid.server.WriteScope;
 import braid.wire.Bytes;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Writing to a table. A body is checked whole before any of it is saved. */
 final class WriteRoutes {
@@ -44,7 +44,11 @@ final class WriteRoutes {
 
     /** A retry whose sequence numbers are forgotten has {@code alreadySaved} in place of the changes. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    private record Written(int saved, @Nullable Boolean alreadySaved, @Nullable List<Receipt> changes, @Nullable String writer) {}
+    private record Written(
+            int saved,
+            @Nullable Boolean alreadySaved,
+            @Nullable List<Receipt> changes,
+            @Nullable String writer) {}
 
     private record NewWriter(String writer) {}
 
@@ -122,15 +126,21 @@ final class WriteRoutes {
             var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
         });
         int count = changes.size();
-        exchange.reply(HttpResponseStatus.OK, saved.thenApply(outcome -> answer(exchange.name(), count, outcome, writer)));
+        exchange.reply(
+                HttpResponseStatus.OK, saved.thenApply(outcome -> answer(exchange.name(), count, outcome, writer)));
     }
 
     private static Written answer(String table, int count, BodyWrite.Outcome outcome, Optional<WriterId> writer) {
-        String renewed = writer.map(id -> id.after(outcome.reached()).toString()).orElse(null);
+        String renewed =
+                writer.map(id -> id.after(outcome.reached()).toString()).orElse(null);
         List<Saved> changes = outcome.changes();
         return changes == null
                 ? new Written(count, true, null, renewed)
-                : new Written(count, null, changes.stream().map(one -> Receipt.of(table, one)).toList(), renewed);
+                : new Written(
+                        count,
+                        null,
+                        changes.stream().map(one -> Receipt.of(table, one)).toList(),
+                        renewed);
     }
 
     /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
@@ -219,7 +229,11 @@ final class WriteRoutes {
                         "This attempt saved nothing, but changes of an earlier one may be saved.")))
                 .thenComposeAsync(
                         checked -> write.save((part, index) -> sender.save(
-                                        errand, part, numbers.apply(index).following(writer.reached().get(part.shard())), deadline - site.loop.nowMicros())
+                                        errand,
+                                        part,
+                                        numbers.apply(index)
+                                                .following(writer.reached().get(part.shard())),
+                                        deadline - site.loop.nowMicros())
                                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(ofOneShard(
                                         failure, number - 1, "Some of this request's changes may be saved.")))),
                         site.loop);
@@ -298,7 +312,7 @@ final class WriteRoutes {
                 now.recoveries(),
                 described.checksum(),
                 now.leaderEpochs().get(0),
- Map.of());
+                Map.of());
     }
 
     private static BraidException inDoubt(BraidException why) {

@@ -1,12 +1,12 @@
 package braid.http;
 
-import braid.model.Cursor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.protocol.ReadProtocol.CheckCursor;
 import braid.protocol.ReadProtocol.Described;

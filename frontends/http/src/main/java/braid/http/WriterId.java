@@ -1,18 +1,18 @@
 package braid.http;
 
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
-import braid.model.LogPoint;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Lineage;
+import braid.model.LogPoint;
 import braid.model.Position;
 import braid.model.View;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -25,7 +25,8 @@ import java.util.regex.Pattern;
  * @param epoch of the {@link #witness}, or {@link Lineage#UNKNOWN_EPOCH} if neither that nor the checksum is known
  * @param reached by shard, the point of the last write that was acknowledged, by which the shard tells that its disks were rolled back
  */
-record WriterId(long table, long session, long since, int recoveries, int checksum, int epoch, Map<Integer, LogPoint> reached) {
+record WriterId(
+        long table, long session, long since, int recoveries, int checksum, int epoch, Map<Integer, LogPoint> reached) {
     /** A rollback of whole disks takes back every shard, so one is enough to show it. */
     static final int WITNESS = View.partition(0);
 
@@ -42,13 +43,20 @@ record WriterId(long table, long session, long since, int recoveries, int checks
             int checked = bytes.length() - 4;
             ByteReader in = bytes.slice(0, checked).reader();
             WriterId id = new WriterId(
-                    in.readFixed(6), in.readFixed(8), in.readFixed(8), orZero(in, 2), orZero(in, 4), orZero(in, 4), pointsIn(in));
+                    in.readFixed(6),
+                    in.readFixed(8),
+                    in.readFixed(8),
+                    orZero(in, 2),
+                    orZero(in, 4),
+                    orZero(in, 4),
+                    pointsIn(in));
             if ((int) bytes.slice(checked, 4).reader().readFixed(4)
                     == bytes.slice(0, checked).checksum()) {
                 return id;
             }
         }
-        throw Exchange.invalid("Not a writer's id. Pass it exactly as its last answer, or POST /v1/tables/{table}/writers, returned it.");
+        throw Exchange.invalid(
+                "Not a writer's id. Pass it exactly as its last answer, or POST /v1/tables/{table}/writers, returned it.");
     }
 
     /** Returns the id for the next request, once these points are acknowledged. */
@@ -57,7 +65,8 @@ record WriterId(long table, long session, long since, int recoveries, int checks
         all.putAll(acknowledged);
         Map<Integer, LogPoint> newest = new TreeMap<>();
         all.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(LogPoint::stamp).reversed()))
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(LogPoint::stamp).reversed()))
                 .limit(MOST_POINTS)
                 .forEach(each -> newest.put(each.getKey(), each.getValue()));
         return new WriterId(table, session, since, recoveries, checksum, epoch, newest);

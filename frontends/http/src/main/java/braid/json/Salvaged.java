@@ -1,12 +1,12 @@
 package braid.json;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Optional;
-import braid.model.Header;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Header;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a salvaged change was in the history that a recovery gave up. It is printed as text, since jq would round the numbers.
@@ -16,13 +16,7 @@ import java.util.Arrays;
  * @param lastRecovery the checksum of the last recovery that its node had heard of. A later one may keep less.
  */
 public record Salvaged(
-        int shard,
-        int termId,
-        long stamp,
-        int partition,
-        long sequence,
-        long keptThrough,
-        int lastRecovery) {
+        int shard, int termId, long stamp, int partition, long sequence, long keptThrough, int lastRecovery) {
     static final String FIELD = "salvaged";
 
     /** The header that has the {@link #id} once the change is saved again. */
@@ -38,7 +32,8 @@ public record Salvaged(
         Matcher id = ID.matcher(header.name().equals(HEADER) ? String.valueOf(header.valueText()) : "");
         try {
             return id.matches()
-                    ? Optional.of(new Place(Long.parseLong(id.group(1)), Integer.parseInt(id.group(2)), Long.parseLong(id.group(3))))
+                    ? Optional.of(new Place(
+                            Long.parseLong(id.group(1)), Integer.parseInt(id.group(2)), Long.parseLong(id.group(3))))
                     : Optional.empty();
         } catch (NumberFormatException tooLong) {
             return Optional.empty();
@@ -58,7 +53,9 @@ public record Salvaged(
                     Integer.parseInt(parts[6]));
         } catch (NumberFormatException other) {
             throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT, "Its \"" + FIELD + "\" is not as this release's 'braid node salvage' prints it. Salvage again, or remove the field to save the line over any newer value.");
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Its \"" + FIELD
+                            + "\" is not as this release's 'braid node salvage' prints it. Salvage again, or remove the field to save the line over any newer value.");
         }
     }
 

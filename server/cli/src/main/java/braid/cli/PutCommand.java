@@ -1,15 +1,13 @@
 package braid.cli;
 
-import braid.model.Feed;
 import braid.client.BraidClient;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Table;
 import braid.model.Words;
-import braid.protocol.ReadProtocol.Describe;
-import braid.protocol.ReadProtocol.Described;
 import braid.server.Values;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,13 +53,15 @@ final class PutCommand extends WriteCommand {
     @Option(
             names = "--outdated",
             paramLabel = "skip|save",
-            description = "What to do with salvaged changes whose keys were written after the recovery. Default: refuse the file.")
+            description =
+                    "What to do with salvaged changes whose keys were written after the recovery. Default: refuse the file.")
     SalvageFilter.@Nullable Choice outdated;
 
     @Option(
             names = "--doubtful",
             paramLabel = "skip|save",
-            description = "The same for keys whose change in the table may be older or newer, such as one from another salvage.")
+            description =
+                    "The same for keys whose change in the table may be older or newer, such as one from another salvage.")
     SalvageFilter.@Nullable Choice doubtful;
 
     @Override

@@ -1,7 +1,5 @@
 package braid.cli;
 
-import java.util.HashSet;
-import java.util.Set;
 import braid.cli.SalvagedKey.Obstacle;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -29,10 +27,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -77,7 +77,8 @@ final class SalvageFilter {
     private long skipped;
     private long savedTwice;
 
-    SalvageFilter(BraidClient client, Feed table, Duration patience, @Nullable Choice outdated, @Nullable Choice doubtful) {
+    SalvageFilter(
+            BraidClient client, Feed table, Duration patience, @Nullable Choice outdated, @Nullable Choice doubtful) {
         this.client = client;
         this.feed = table;
         this.patience = patience;
@@ -126,7 +127,9 @@ final class SalvageFilter {
                 throw refusal;
             } else if (readThrough != null) {
                 throw new BraidException(
-                        ErrorCode.UNAVAILABLE, "Retention overtook the comparison. Nothing was saved. Try again.", 1000);
+                        ErrorCode.UNAVAILABLE,
+                        "Retention overtook the comparison. Nothing was saved. Try again.",
+                        1000);
             }
             hasExpired = true;
             keys.values().forEach(SalvagedKey::onUnknownChanges);
@@ -178,7 +181,8 @@ final class SalvageFilter {
         }
         savedTwice = 0;
         read(Start.after(readThrough));
-        Predicate<SalvagedKey> isSetBack = key -> key.coversLaterLine() || (key.coversNewerChange() && outdated != Choice.SAVE);
+        Predicate<SalvagedKey> isSetBack =
+                key -> key.coversLaterLine() || (key.coversNewerChange() && outdated != Choice.SAVE);
         if (keys.values().stream().anyMatch(isSetBack)) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
@@ -203,7 +207,8 @@ final class SalvageFilter {
     }
 
     private void read(Start start) {
-        try (Reader reader = client.reader(ReadOptions.feed(feed.name()).from(start).untilNow())) {
+        try (Reader reader =
+                client.reader(ReadOptions.feed(feed.name()).from(start).untilNow())) {
             while (!reader.isFinished()) {
                 Batch batch = reader.poll(patience);
                 if (batch != null) {
@@ -221,7 +226,8 @@ final class SalvageFilter {
     private void onRead(Change change) {
         int checksum = checksum(change.key(), change.value());
         List<Id> ids = idsIn(change.headers(), checksum);
-        Integer original = lineOfId.get(new Id(new Salvaged.Place(change.stamp(), change.partition(), change.sequence()), checksum));
+        Integer original = lineOfId.get(
+                new Id(new Salvaged.Place(change.stamp(), change.partition(), change.sequence()), checksum));
         Integer line = original != null ? original : lineOf(ids);
         SalvagedKey key = change.hasKey() ? keys.get(change.key()) : null;
         if (line != null) {
@@ -236,7 +242,11 @@ final class SalvageFilter {
     }
 
     private @Nullable Integer lineOf(List<Id> ids) {
-        return ids.stream().map(lineOfId::get).filter(Objects::nonNull).findFirst().orElse(null);
+        return ids.stream()
+                .map(lineOfId::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private Obstacle obstacleTo(int line) {
@@ -264,7 +274,8 @@ final class SalvageFilter {
                 .toList();
         return names.isEmpty()
                 ? "the lines without a key"
-                : "%s (%s%s)".formatted(
+                : "%s (%s%s)"
+                        .formatted(
                                 Words.count(names.size(), "salvaged key"),
                                 String.join(", ", names.subList(0, Math.min(names.size(), KEYS_SHOWN))),
                                 names.size() > KEYS_SHOWN ? " and more" : "");

@@ -1,11 +1,11 @@
 package braid.cli;
 
-import braid.local.LocalCluster;
-import braid.local.ClusterPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
 import braid.json.Salvaged;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
 import braid.model.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,8 @@ class DoubtfulSalvageTest {
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
             long parted;
             try (BraidClient client = BraidClient.connect(cluster.servers())) {
-                parted = client.await(client.writer().put("orders", "a", "shared")).stamp();
+                parted = client.await(client.writer().put("orders", "a", "shared"))
+                        .stamp();
             }
             shell.run("put", "orders", "a", "survivor's").succeeded();
             cluster.kill(2);
@@ -35,16 +36,21 @@ class DoubtfulSalvageTest {
             }
             shell.run("put", "orders", "b", "newer").succeeded();
             String line = "{\"key\": \"%s\", \"value\": \"lost\", \"salvaged\": \"%s\"}";
-            Path file = Files.write(folder.resolve("orders.jsonl"), List.of(
-                    line.formatted("a", new Salvaged(0, 7, parted + 1, 0, 2, parted, 0)),
-                    line.formatted("b", new Salvaged(0, 7, parted + 1, 0, 3, parted, 0))));
+            Path file = Files.write(
+                    folder.resolve("orders.jsonl"),
+                    List.of(
+                            line.formatted("a", new Salvaged(0, 7, parted + 1, 0, 2, parted, 0)),
+                            line.formatted("b", new Salvaged(0, 7, parted + 1, 0, 3, parted, 0))));
 
             shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "('b')", "--outdated");
-            shell.run("put", "orders", "--file", file, "--outdated", "skip").failedWith(ErrorCode.CONFLICT, "('a')", "--doubtful");
-            shell.run("put", "orders", "--file", file, "--outdated", "skip", "--doubtful", "save").succeeded();
+            shell.run("put", "orders", "--file", file, "--outdated", "skip")
+                    .failedWith(ErrorCode.CONFLICT, "('a')", "--doubtful");
+            shell.run("put", "orders", "--file", file, "--outdated", "skip", "--doubtful", "save")
+                    .succeeded();
 
             assertThat(shell.run("tail", "orders", "--until-now", "--json").jsonLines())
-                    .map(change -> change.get("key").asText() + "=" + change.get("value").asText())
+                    .map(change -> change.get("key").asText() + "="
+                            + change.get("value").asText())
                     .containsExactly("a=shared", "a=survivor's", "b=newer", "a=lost");
         }
     }

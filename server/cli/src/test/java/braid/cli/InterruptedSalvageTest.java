@@ -1,13 +1,13 @@
 package braid.cli;
 
-import braid.local.LocalCluster;
-import braid.local.ClusterPlan;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import braid.client.BraidClient;
 import braid.json.ChangeParser;
 import braid.json.Salvaged;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
@@ -123,7 +123,8 @@ class InterruptedSalvageTest {
         put(6, 7).succeeded();
 
         skip(0, 7).failedWith(ErrorCode.CONFLICT, "1 salvaged key ('b')", "--doubtful");
-        put(0, 7, "--outdated", "save", "--doubtful", "save").failedWith(ErrorCode.CONFLICT, "has replaced a newer one of 1 salvaged key ('b')");
+        put(0, 7, "--outdated", "save", "--doubtful", "save")
+                .failedWith(ErrorCode.CONFLICT, "has replaced a newer one of 1 salvaged key ('b')");
     }
 
     /** The folders of two eras begin with the same lost changes. */
@@ -170,10 +171,13 @@ class InterruptedSalvageTest {
     @Test
     void aChangeThatWasSalvagedTwiceIsSavedOnce() throws IOException {
         put(0, 1).succeeded();
-        String again = "{\"key\": \"a\", \"value\": \"%s\", \"headers\": {\"braid.salvaged\": \"%s\"}, \"salvaged\": \"%s\"}";
-        Path file = Files.write(folder.resolve(table), List.of(
-                again.formatted("1", originOf(0).id(), originOf(100)),
-                again.formatted("with a copied header", originOf(0).id(), originOf(101))));
+        String again =
+                "{\"key\": \"a\", \"value\": \"%s\", \"headers\": {\"braid.salvaged\": \"%s\"}, \"salvaged\": \"%s\"}";
+        Path file = Files.write(
+                folder.resolve(table),
+                List.of(
+                        again.formatted("1", originOf(0).id(), originOf(100)),
+                        again.formatted("with a copied header", originOf(0).id(), originOf(101))));
 
         shell.run("put", table, "--file", file).succeeded();
 
@@ -182,7 +186,8 @@ class InterruptedSalvageTest {
 
     @Test
     void aWriteBetweenTheComparisonAndTheSavingIsReportedUntilItIsRepeated() throws IOException {
-        assertThat(refusalOfAPutAround(() -> write("a", "concurrent"))).hasMessageContaining("has replaced a newer one of 1 salvaged key ('a')");
+        assertThat(refusalOfAPutAround(() -> write("a", "concurrent")))
+                .hasMessageContaining("has replaced a newer one of 1 salvaged key ('a')");
 
         put(0, 1).failedWith(ErrorCode.CONFLICT, "has replaced a newer one");
         write("a", "concurrent");
@@ -193,13 +198,16 @@ class InterruptedSalvageTest {
     void aSecondPutAtTheSameTimeIsReported() throws IOException {
         Path file = Files.writeString(folder.resolve(table), lineOf(0));
 
-        assertThat(refusalOfAPutAround(() -> shell.run("put", table, "--file", file).succeeded())).hasMessageContaining("1 change twice");
+        assertThat(refusalOfAPutAround(
+                        () -> shell.run("put", table, "--file", file).succeeded()))
+                .hasMessageContaining("1 change twice");
     }
 
     /** Takes the steps of a put of the first line, with something else before the line is saved. */
     private BraidException refusalOfAPutAround(Runnable meanwhile) throws IOException {
         try (BraidClient client = BraidClient.connect(cluster.servers())) {
-            var filter = new SalvageFilter(client, client.await(client.describe(table)), Duration.ofMinutes(1), null, null);
+            var filter =
+                    new SalvageFilter(client, client.await(client.describe(table)), Duration.ofMinutes(1), null, null);
             var line = ChangeParser.parse(lineOf(0), null);
             filter.note(line);
             filter.compare();
@@ -215,7 +223,9 @@ class InterruptedSalvageTest {
     }
 
     private Shell.Result put(int from, int to, String... options) throws IOException {
-        Path file = Files.write(folder.resolve(table), IntStream.range(from, to).mapToObj(this::lineOf).toList());
+        Path file = Files.write(
+                folder.resolve(table),
+                IntStream.range(from, to).mapToObj(this::lineOf).toList());
         return shell.run(Stream.concat(Stream.of("put", table, "--file", file), Stream.of(options))
                 .toArray());
     }
@@ -236,7 +246,8 @@ class InterruptedSalvageTest {
 
     private List<String> read() {
         return shell.run("tail", table, "--from", "earliest", "--until-now", "--json").jsonLines().stream()
-                .map(line -> line.get("key").asText("") + "=" + line.get("value").asText())
+                .map(line ->
+                        line.get("key").asText("") + "=" + line.get("value").asText())
                 .toList();
     }
 }

@@ -188,7 +188,8 @@ class SalvageCommandTest {
                 shell.run("put", "orders", "--file", folder.resolve("first"), "--outdated", outdated)
                         .failedWith(ErrorCode.CONFLICT, "another salvage", "--doubtful");
             }
-            shell.run("put", "orders", "--file", folder.resolve("first"), "--doubtful", "skip").succeeded();
+            shell.run("put", "orders", "--file", folder.resolve("first"), "--doubtful", "skip")
+                    .succeeded();
 
             assertThat(read(cluster)).map(Change::valueText).containsExactly("second");
         }
@@ -330,7 +331,10 @@ class SalvageCommandTest {
                                         .formatted(
                                                 Arrays.toString(record.key()),
                                                 Arrays.hashCode(record.value()),
-                                                Arrays.stream(record.headers().toArray()).filter(header -> !header.key().equals("braid.salvaged")).toList(),
+                                                Arrays.stream(record.headers().toArray())
+                                                        .filter(header ->
+                                                                !header.key().equals("braid.salvaged"))
+                                                        .toList(),
                                                 Math.min(record.timestamp(), 2_000))));
             }
         }

@@ -1,10 +1,9 @@
 package braid.server;
 
-import org.jspecify.annotations.Nullable;
-import braid.model.LogPoint;
 import braid.model.ChangeFormat;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.LogPoint;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A request's changes, divided by shard into parts that each fit a batch. The same changes always give the same parts. */
 public final class Parts {
@@ -67,19 +67,29 @@ public final class Parts {
 
         private Batch toBatch(Numbers numbers, Bytes content) {
             return new Batch(
-                            shard,
-                            numbers.session,
-                            numbers.since,
-                            numbers.number,
-                            numbers.acknowledged,
-                            content,
-                            true,
-                            numbers.recoveries, "", null, count * table.identity(), numbers.follows);
+                    shard,
+                    numbers.session,
+                    numbers.since,
+                    numbers.number,
+                    numbers.acknowledged,
+                    content,
+                    true,
+                    numbers.recoveries,
+                    "",
+                    null,
+                    count * table.identity(),
+                    numbers.follows);
         }
     }
 
     /** A part's place in a sparse session. See {@link Batch}. */
-    public record Numbers(long session, long since, long number, long acknowledged, int recoveries, @Nullable LogPoint follows) {
+    public record Numbers(
+            long session,
+            long since,
+            long number,
+            long acknowledged,
+            int recoveries,
+            @Nullable LogPoint follows) {
         public Numbers(long session, long since, long number, long acknowledged, int recoveries) {
             this(session, since, number, acknowledged, recoveries, null);
         }

@@ -103,14 +103,17 @@ final class SimHttpWriter {
         String body = writes.stream().map(SimHttpWriter::lineOf).collect(Collectors.joining("\n"));
         number++;
         if (numbered) {
-            http.call(path + "/changes?writer=" + newestIds.getOrDefault(writer, writer) + "&number=" + number, body, answer -> {
-                if (SimHttp.errorIn(answer) == null) {
-                    newestIds.put(writer, answer.required("writer").asText());
-                    reports.computeIfAbsent(writer, unused -> new WriterReports(true))
-                            .onSaved(writes);
-                }
-                onAnswer(writes, answer);
-            });
+            http.call(
+                    path + "/changes?writer=" + newestIds.getOrDefault(writer, writer) + "&number=" + number,
+                    body,
+                    answer -> {
+                        if (SimHttp.errorIn(answer) == null) {
+                            newestIds.put(writer, answer.required("writer").asText());
+                            reports.computeIfAbsent(writer, unused -> new WriterReports(true))
+                                    .onSaved(writes);
+                        }
+                        onAnswer(writes, answer);
+                    });
         } else {
             http.attempt(path + "/changes", body, answer -> {
                 if (answer == null ? http.gaveUpOnLongPause() : SimHttp.errorIn(answer) != null) {

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import org.junit.jupiter.api.Test;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import braid.simulation.SimCluster.Plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An HTTP writer repeats a wide request after other writers have crowded out its receipt. */
 final class LateRetryTest extends Story {

@@ -17,7 +17,8 @@ final class LostJoinTest extends Story {
                 wire.accept(envelope, envelope.message().toString().contains("Join[") ? 300_000 : 0));
         keepDropping(http.group);
 
-        JsonNode joined = http.callAt(3, "POST /v1/groups/" + http.group + "/workers", "{\"feed\": \"changes\", \"from\": \"earliest\"}");
+        JsonNode joined = http.callAt(
+                3, "POST /v1/groups/" + http.group + "/workers", "{\"feed\": \"changes\", \"from\": \"earliest\"}");
         isAnswered = true;
 
         assertThat(SimHttp.errorIn(joined)).as(joined.toString()).isNull();

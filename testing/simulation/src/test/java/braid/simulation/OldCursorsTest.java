@@ -21,7 +21,11 @@ final class OldCursorsTest extends Story {
     void anOldCursorOfTheFirstLayoutSkipsNothingWithoutTheOption() {
         Cursor old = asStored(cursorAfterAResize(), true);
         save(100, i -> "key" + i);
-        assertThat(read(ReadOptions.feed("changes").firstLayout().from(Start.after(old)).untilNow())).hasSize(100);
+        assertThat(read(ReadOptions.feed("changes")
+                        .firstLayout()
+                        .from(Start.after(old))
+                        .untilNow()))
+                .hasSize(100);
 
         BraidException refusal = catchThrowableOfType(BraidException.class, () -> readAfter(old));
 
@@ -51,7 +55,8 @@ final class OldCursorsTest extends Story {
         world.await(cluster.operator.admin().resize("changes", 2));
 
         Cursor old = asStored(first, true);
-        var reader = world.await(cluster.operator.openReader(ReadOptions.feed("changes").from(Start.after(old))));
+        var reader = world.await(
+                cluster.operator.openReader(ReadOptions.feed("changes").from(Start.after(old))));
 
         assertThat(reader.start()).extracting(Cursor::position).containsExactly(first);
         reader.close();

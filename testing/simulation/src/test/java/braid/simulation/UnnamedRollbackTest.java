@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +7,10 @@ import braid.client.ReadOptions;
 import braid.model.ErrorCode;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** What follows a rollback of all disks, which the nodes cannot tell from a power cut. */
 final class UnnamedRollbackTest extends Story {
@@ -91,7 +91,9 @@ final class UnnamedRollbackTest extends Story {
     }
 
     private String newWorker() {
-        return http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}").required("worker").asText();
+        return http.call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
+                .required("worker")
+                .asText();
     }
 
     private JsonNode readAs(String worker) {
@@ -103,7 +105,11 @@ final class UnnamedRollbackTest extends Story {
         put("processed");
         JsonNode page = readAs(worker);
         assertThat(page.required("changes")).hasSize(1);
-        return http.call("POST /v1/groups/team/checkpoints", page.required("commit").toString()).required("worker").asText();
+        return http.call(
+                        "POST /v1/groups/team/checkpoints",
+                        page.required("commit").toString())
+                .required("worker")
+                .asText();
     }
 
     private void put(String value) {
