@@ -65,7 +65,6 @@ final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
     private static final List<String> MADE_BY_KAFKA = List.of("payments", "ledger");
-    private static final List<String> BEFORE_STOPPED_GROUPS = List.of("0.3.0", "0.4.0", "0.5.0");
     private static final List<String> BEFORE_PINNED_TABLES = List.of("0.3.0", "0.4.0", "0.5.0");
 
     /** Where a reply of version 3 to a produce request for one partition of "ledger" has its error. */
@@ -178,12 +177,15 @@ final class EventfulUpgradeTest {
         }
     }
 
-    /** Those from before the losses were never told of them, so they are stopped. The losses of the oldest releases stop no group. */
+    /**
+     * Groups from before the losses of 0.6.0 were never told of them, so they are stopped. The losses of older releases stop no
+     * group, and in later ones the recording has resumed them.
+     */
     @Test
     void kafkaGroupsGoOnFromTheirOffsets() {
         for (JsonNode group : recorded.get("kafka_groups")) {
             String name = group.get("group").asText();
-            boolean isStopped = !BEFORE_STOPPED_GROUPS.contains(release) && !name.equals("kafka-late");
+            boolean isStopped = release.equals("0.6.0") && !name.equals("kafka-late");
             assertThat(shell.run("group", "resume", name, "--force").succeeded())
                     .contains(isStopped ? "Resumed 1 group." : "None of these is stopped.");
             String topic = group.get("topic").asText();
