@@ -10,6 +10,7 @@ import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.link.Request;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Right;
@@ -33,6 +34,8 @@ import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -44,6 +47,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,7 +125,7 @@ final class HiddenFeedsTest {
     }
 
     @Test
-    void norItsKafkaGroup() {
+    void anOwnersTokenWithNoRightOnTheTopicCannotUseItsKafkaGroup() {
         KafkaGroup made = world.await(make(holderOf("a", "team", Level.READ, "wages"), withOffsetsIn("wages")));
 
         BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
@@ -219,7 +223,7 @@ final class HiddenFeedsTest {
         BraidClient stranger = readerOf("orders");
 
         assertThatThrownBy(() -> world.await(stranger.call(new FindOffset(wages, 0, Goal.LATEST, 0))))
-                .hasMessageContaining("no right")
+                .hasMessageContaining("that this token may see")
                 .hasMessageNotContaining("wages");
     }
 
@@ -230,7 +234,8 @@ final class HiddenFeedsTest {
         int wages = world.await(admin.describe("wages")).id();
 
         assertThat(RightsTest.requests().stream()
-                        .filter(type -> !isForbidden(nobody.call(sampleOf(type, wages))))
+                        .filter(type -> !refusalOf(nobody.call(sampleOf(type, wages)))
+                                .matches("FORBIDDEN.*|NOT_FOUND.*that this token may see.*"))
                         .map(Class::getSimpleName))
                 .containsExactlyInAnyOrder(
                         "GetRoutes",
@@ -246,6 +251,24 @@ final class HiddenFeedsTest {
                         "Produce",
                         "ListFeeds",
                         "ListGroups");
+    }
+
+    @Test
+    void noRequestOrWriteTellsAHiddenNumberFromOneThatIsNotInUse() {
+        BraidClient stranger = holderOf("stranger", "stranger", Level.ADMIN, "orders");
+        int wages = world.await(admin.describe("wages")).id();
+
+        for (Class<?> type : RightsTest.requests()) {
+            assertThat(refusalOf(stranger.call(sampleOf(type, wages))))
+                    .as(type.getSimpleName())
+                    .isEqualTo(refusalOf(stranger.call(sampleOf(type, wages + 1))));
+        }
+        List<String> verdicts = IntStream.of(wages, wages + 1)
+                .mapToObj(table -> (ProducerBatch) requireNonNull(valueOf(ProducerBatch.class, table)))
+                .map(batch -> world.await(stranger.call(new Produce(0, List.of(batch)))))
+                .map(produced -> produced.outcomes().toString().replaceAll("\\d+", ""))
+                .toList();
+        assertThat(verdicts.get(0)).contains("has not heard of table").isEqualTo(verdicts.get(1));
     }
 
     @Test
@@ -328,6 +351,14 @@ final class HiddenFeedsTest {
                 .token(token)
                 .loop(host.loop(), host.network())
                 .build();
+    }
+
+    /** Returns the code and the message without its numbers, or nothing for an answer. */
+    private String refusalOf(CompletableFuture<?> result) {
+        return world.await(result.handle(
+                (value, failure) -> failure != null && Futures.cause(failure) instanceof BraidException why
+                        ? why.code() + " " + why.getMessage().replaceAll("\\d+", "")
+                        : ""));
     }
 
     private boolean isForbidden(CompletableFuture<?> result) {

@@ -1,15 +1,20 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
+import braid.client.BraidClient;
 import braid.link.Request;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.DropFeed;
+import braid.testing.SimHost;
 import braid.wire.Bytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +53,7 @@ final class LateAdminRequestsTest extends Story {
         assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
     }
 
-    @ExpectedToFail
+    @Test
     void aRequestThatHasTimedOutTakesNoEffectLater() {
         List<Request<?>> withheld = new ArrayList<>();
         network.intercept((from, to, envelope, wire) -> {
@@ -60,19 +65,44 @@ final class LateAdminRequestsTest extends Story {
         });
         var dropped = admin.dropFeed("billing");
         pass(180);
-        assertThat(dropped).isCompletedExceptionally();
+        assertThatThrownBy(() -> world.await(dropped)).hasMessageContaining("The outcome is unknown");
         network.intercept(null);
 
         world.await(cluster.operator.call(withheld.get(0)).handle((done, refusal) -> true));
 
-        assertThat(world.await(admin.list()).stream().map(Feed::name))
-                .as(ExpectedToFail.SYMPTOM)
-                .contains("billing");
+        assertThat(world.await(admin.list()).stream().map(Feed::name)).contains("billing");
+    }
+
+    @Test
+    void aCallThatOutlastsItsTicketTakesAnother() {
+        List<Long> tickets = new ArrayList<>();
+        long until = world.nowMicros() + 90_000_000;
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof DropFeed drop) {
+                tickets.add(drop.ticket());
+            }
+            if (!(envelope.message() instanceof DropFeed) || world.nowMicros() > until) {
+                wire.accept(envelope, 0);
+            }
+        });
+        SimHost host = cluster.newHost("patient");
+        BraidClient patient = BraidClient.builder()
+                .servers(SimNode.addressOf(0))
+                .timeout(Duration.ofMinutes(3))
+                .loop(host.loop(), host.network())
+                .build();
+
+        var dropped = patient.admin().dropFeed("billing");
+        pass(120);
+
+        assertThat(dropped).isCompleted();
+        assertThat(Set.copyOf(tickets)).hasSize(2);
+        assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
     }
 
     /** No deadline could stop this one: it was in time, and only its answer is missing. */
     @ExpectedToFail
-    void norDoesOneThatWasInTheCatalogsLog() {
+    void aRequestThatTimedOutInTheCatalogsLogTakesNoEffectLater() {
         SimNode leader = leaderOf(Catalog.SHARD);
         List<SimNode> followers =
                 cluster.nodes.stream().filter(node -> node != leader).toList();
