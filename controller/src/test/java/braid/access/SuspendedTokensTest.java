@@ -28,6 +28,7 @@ import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -153,7 +154,7 @@ final class SuspendedTokensTest {
     @Test
     void aRecoveryOfTheCatalogFromANodeThatMissedARevocationDoesNotUndoIt() throws IOException {
         kill(0);
-        world.await(admin.tokens().revoke("leaver"));
+        revokeWithoutNodeZero(first, "leaver");
         kill(1, 2);
         start(0);
         world.runFor(Duration.ofSeconds(4));
@@ -186,7 +187,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        world.await(connect(stayer).tokens().revoke(token));
+        revokeWithoutNodeZero(stayer, token);
         world.runFor(Duration.ofMinutes(minutes));
 
         start(0);
@@ -210,7 +211,7 @@ final class SuspendedTokensTest {
         kill(0);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));
-        world.await(connect(first).tokens().revoke("leaver"));
+        revokeWithoutNodeZero(first, "leaver");
         start(0);
         world.runUntil(() -> IntStream.of(1, 2).noneMatch(node -> host(node).disk().list("lost.catalog").isEmpty()));
         kill(0, 1, 2);
@@ -266,6 +267,15 @@ final class SuspendedTokensTest {
             file.write(0, Bytes.utf8(text));
         }
         world.runFor(Duration.ofSeconds(2));
+    }
+
+    /** Gives up the wait for that node once the catalog has the revocation. */
+    private void revokeWithoutNodeZero(String secret, String name) {
+        BraidClient client = connect(secret);
+        CompletableFuture<List<Integer>> waiting = new CompletableFuture<>();
+        var unused = client.tokens().revoke(name, waiting::complete);
+        assertThat(world.await(waiting)).containsExactly(0);
+        client.abort();
     }
 
     private List<SimDisk.Image> backUp() {

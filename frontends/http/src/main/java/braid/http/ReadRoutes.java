@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reading a feed or a table: alone, from a group's checkpoint, or as one of its {@link WorkerRequest}s. */
@@ -129,8 +128,9 @@ final class ReadRoutes {
                                     ? CompletableFuture.completedFuture(tried)
                                     : checkpoint.apply(ifNew.orElseThrow()));
                 })
-                .thenApply(saved ->
-                        given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
+                .thenApply(saved -> given.filter(cursor -> !isBehind(cursor, saved))
+                        .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
+                        .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
         exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
     }
@@ -150,14 +150,10 @@ final class ReadRoutes {
         Groups groups = exchange.groups();
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
             long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
-            Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch);
-            return join.get()
-                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
-                            ? tryStart(exchange, ReadOptions.feed(feed).from(start))
-                                    .thenCompose(tried -> groups.forWorkers().checkpoints(exchange.name(), feed, start))
-                                    .thenCompose(made -> join.get())
-                            : CompletableFuture.failedFuture(failure));
+            return Groups.makingIfNew(
+                    at -> WorkerRequest.join(exchange, member, described, name, (int) session.toMillis(), minEpoch, at),
+                    () -> tryStart(exchange, ReadOptions.feed(feed).from(start))
+                            .thenCompose(tried -> groups.locate(exchange.name(), start, described)));
         }));
     }
 

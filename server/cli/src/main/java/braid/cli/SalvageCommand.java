@@ -201,10 +201,9 @@ final class SalvageCommand extends BraidCommand {
         requireOneForEachShard(sources);
         PrintStream out = terminal().out();
         ChangeWriter writer = new ChangeWriter(out);
-        long[] printed = {0};
         for (LostChanges source : sources) {
             source.read(
-                    part -> part.name().equals(name), change -> print(writer, source.contents(), change, printed[0]++));
+                    part -> part.name().equals(name), change -> print(writer, source.contents(), change));
         }
         writer.generator().flush();
         if (out.checkError()) {
@@ -227,7 +226,7 @@ final class SalvageCommand extends BraidCommand {
         }
     }
 
-    private static void print(ChangeWriter writer, Contents of, LostChanges.Change change, long number) {
+    private static void print(ChangeWriter writer, Contents of, LostChanges.Change change) {
         Position at = change.position();
         int partition = PartitionIds.partition(at.partition());
         String name = change.table().name();
@@ -238,8 +237,7 @@ final class SalvageCommand extends BraidCommand {
                 partition,
                 at.sequence(),
                 change.table().keptThrough(),
-                of.lastRecovery(),
-                number);
+                of.lastRecovery());
         try {
             writer.writeExactly(
                     name.startsWith(LostChanges.UNNAMED) ? null : name,
