@@ -1,5 +1,6 @@
 package braid.metadata;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.metadata.ControlProtocol.Report;
@@ -113,6 +114,13 @@ public final class Census {
     public List<String> lostFilesOf(int node) {
         Report report = reports.get(node);
         return report == null ? List.of() : report.losses().files();
+    }
+
+    /** Returns whether a node must keep a left-out replica, for want of a lost file. Its replica of the catalog may wait for any such. */
+    public boolean isStuckAside(int node, int shard) {
+        Report report = reports.get(node);
+        return report != null
+                && report.losses().unsaved().stream().anyMatch(each -> each == shard || shard == Catalog.SHARD);
     }
 
     public boolean isLed(int shard) {

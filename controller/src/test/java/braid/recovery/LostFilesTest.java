@@ -262,7 +262,7 @@ class LostFilesTest {
         assertThat(cluster.status().problems())
                 .anyMatch(problem -> problem.contains("node 1, which sets shard 0 aside") && problem.contains("damaged"));
         assertThat(cluster.readFile(1, file)).isEqualTo(damaged);
-        assertThat(cluster.copy(0).holding(1).replicas()).contains(1);
+        assertThat(cluster.copy(0).holdings()).filteredOn(holding -> holding.shard() > 0).allMatch(holding -> holding.replicas().contains(1));
     }
 
     @Test
