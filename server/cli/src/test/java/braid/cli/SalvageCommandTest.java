@@ -192,6 +192,9 @@ class SalvageCommandTest {
             shell.run("table", "create", "orders", "--partitions", 1).succeeded();
             shell.run("put", "orders", "kept", "v").succeeded();
             cluster.kill(2);
+            cluster.start(2);
+            cluster.awaitReady();
+            cluster.kill(2);
             shell.run("put", "orders", "first", "v").succeeded();
             recoverFromNodeTwo(cluster);
             cluster.kill(2);
