@@ -61,6 +61,10 @@ public final class GroupProbe {
         return stream.lag().equals(LostCheckpoints.MARK) || isMarkedStopped(stream);
     }
 
+    public static boolean isMarkedExpired(StreamStatus stream) {
+        return stream.lag().equals(LostCheckpoints.EXPIRED);
+    }
+
     public static boolean isMarkedStopped(StreamStatus stream) {
         return stream.lag().equals(Statuses.STOPPED);
     }

@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for one round of monitoring, the checkpoints and offsets at which a reader would get {@code CURSOR_UNSAFE}. The
- * answers change only with another recovery, so each round takes over those that it needs from the last.
+ * answers for cursors change only with another recovery, so each round takes over those that it needs from the last. Those for
+ * offsets change with trims too.
  */
 final class LostCheckpoints {
     static final Lag MARK = new Lag(0, 0, "Its checkpoint lies in what a forced recovery or a restore has given up.");
+    static final Lag EXPIRED = new Lag(0, 0, "Retention has removed the changes at its offset.");
 
     /** An answer takes a few hundred bytes, and all groups together can have millions of streams. */
     static final int ANSWER_BYTES = 256;
@@ -63,7 +65,7 @@ final class LostCheckpoints {
         LostCheckpoints last = previous != null && previous.recoveries == recoveries ? previous : null;
         long most = HeapShare.VERDICTS_ON_CHECKPOINTS.of(context.host()) / ANSWER_BYTES;
         this.unsafe = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.unsafe.now, most);
-        this.numberings = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.numberings.now, most);
+        this.numberings = new Answers<>(new HashMap<>(), Map.of(), most);
     }
 
     /** Takes the streams one after another, since each may ask every shard. One that cannot be checked stays as it is. */
@@ -74,29 +76,34 @@ final class LostCheckpoints {
         List<StreamStatus> marked = new ArrayList<>();
         CompletableFuture<Void> all = completedFuture(null);
         for (StreamStatus stream : group.streams()) {
-            all = all.thenCompose(done -> isLost(stream))
-                    .exceptionally(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE))
-                    .thenAccept(lost -> marked.add(lost ? stream.with(MARK) : stream));
+            all = all.thenCompose(done -> lagOf(stream))
+                    .exceptionally(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE) ? MARK : stream.lag())
+                    .thenAccept(lag -> marked.add(stream.with(lag)));
         }
         return all.thenApply(done -> new GroupStatus(group.group(), marked));
     }
 
-    private CompletableFuture<Boolean> isLost(StreamStatus stream) {
+    private CompletableFuture<Lag> lagOf(StreamStatus stream) {
         Cursor cursor = stream.cursor();
         if (cursor != null) {
-            return cursor.recoveries() == recoveries ? completedFuture(false) : unsafe.get(cursor, () -> ask(cursor));
+            return cursor.recoveries() == recoveries ? completedFuture(stream.lag()) : unsafe.get(cursor, () -> ask(cursor)).thenApply(isLost -> isLost ? MARK : stream.lag());
         }
         Feed feed = catalog.feed(stream.feed());
         if (feed == null || stream.offset() <= 0) {
-            return completedFuture(false);
+            return completedFuture(stream.lag());
         }
         FindOffset find = new FindOffset(feed.id(), stream.stream(), Goal.RECENT, 0);
         return numberings
                 .get(
                         new Partition(feed.identity(), stream.stream()),
                         () -> context.peers().call(context.self(), find).thenApply(Numbering::of))
-                .thenApply(numbering -> numbering.positionOf(stream.offset()))
-                .thenApply(position -> false); // A lost offset has none, and is refused.
+                .thenApply(numbering -> {
+                    if (numbering.isInTrimmedEra(stream.offset())) {
+                        return EXPIRED;
+                    }
+                    numbering.positionOf(stream.offset()); // A lost offset has none, and is refused.
+                    return stream.lag();
+                });
     }
 
     private CompletableFuture<Boolean> ask(Cursor cursor) {

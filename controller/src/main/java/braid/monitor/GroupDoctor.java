@@ -48,6 +48,7 @@ final class GroupDoctor {
     static List<Finding> examine(GroupProgress progress, long nowMillis) {
         GroupDoctor doctor = new GroupDoctor(progress);
         doctor.examineLag();
+        doctor.examineLeftTopics();
         doctor.examineHandOffs(nowMillis);
         return doctor.findings;
     }
@@ -55,6 +56,33 @@ final class GroupDoctor {
     static Finding unmeasured() {
         return new Finding(
                 WARNING, Ailment.LAG_UNKNOWN, "all groups", "Measuring them took too long.", "Ask again in a moment.");
+    }
+
+    static Finding measuredLongAgo(long groups) {
+        return new Finding(
+                NOTE,
+                Ailment.LAG_UNKNOWN,
+                "all groups",
+                "There are too many to measure each one often, so the lag of %s is old."
+                        .formatted(Words.count(groups, "group")),
+                "Drop the groups that nobody uses. 'braid group show' measures a group at once.");
+    }
+
+    private void examineLeftTopics() {
+        List<Stream> left = progress.streams().stream()
+                .filter(stream -> stream.isLeft()
+                        && (stream.expired()
+                                || GroupProbe.isMarkedLost(stream.status())
+                                || stream.lagMillis() > BEHIND_MILLIS))
+                .toList();
+        if (!left.isEmpty()) {
+            add(
+                    WARNING,
+                    Ailment.GROUP_BEHIND,
+                    "It has old offsets in " + nameOf(left) + ", which none of its consumers reads.",
+                    "Start their consumers, or if the group no longer needs them, run '%s --delete-offsets'."
+                            .formatted(kafkaTool(left)));
+        }
     }
 
     private void examineLag() {
@@ -99,7 +127,10 @@ final class GroupDoctor {
         } else if (!behind.isEmpty()) {
             add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
         }
-        String problem = progress.lag().problem();
+        String problem = streams(stream -> !stream.status().lag().problem().isEmpty()).stream()
+                .map(stream -> stream.status().lag().problem())
+                .findFirst()
+                .orElse(progress.problem());
         if (lost.isEmpty() && expired.isEmpty() && !problem.isEmpty()) {
             add(
                     NOTE,
@@ -177,12 +208,15 @@ final class GroupDoctor {
         if (!isKafka()) {
             return "braid group seek " + shellWord(name) + " --to earliest";
         }
+        return kafkaTool(streams) + " --reset-offsets --to-earliest --execute";
+    }
+
+    private String kafkaTool(List<Stream> streams) {
         String topics = streams.stream()
                 .map(stream -> " --topic " + shellWord(stream.status().feed()))
                 .distinct()
                 .collect(joining());
-        return "kafka-consumer-groups.sh --bootstrap-server HOST:PORT --group " + shellWord(name) + topics
-                + " --reset-offsets --to-earliest --execute";
+        return "kafka-consumer-groups.sh --bootstrap-server HOST:PORT --group " + shellWord(name) + topics;
     }
 
     private boolean isKafka() {
@@ -208,7 +242,7 @@ final class GroupDoctor {
     }
 
     private List<Stream> streams(Predicate<Stream> test) {
-        return progress.streams().stream().filter(test).toList();
+        return progress.streams().stream().filter(stream -> !stream.isLeft() && test.test(stream)).toList();
     }
 
     private void add(Severity severity, Ailment ailment, String cause, String remedy) {

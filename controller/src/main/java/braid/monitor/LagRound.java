@@ -21,11 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
+/** Measures some groups once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
 final class LagRound {
     private static final int STREAMS_A_STEP = 256;
 
@@ -44,6 +46,7 @@ final class LagRound {
     private final boolean isAllLed;
     private final long mostAtOnce;
     private int mostStreams = 1;
+    private long stepBeganMicros;
 
     LagRound(NodeContext context, RemoteQueries remoteQueries, HealthSample sighting, @Nullable LagRound previous) {
         this.context = context;
@@ -61,19 +64,19 @@ final class LagRound {
                 / Math.max(1, Math.min(allStreams, Limits.STREAMS));
     }
 
-    /** Returns the groups by name. */
-    CompletableFuture<List<MeasuredGroup>> run() {
-        return sighting.groups(remoteQueries).thenCompose(names -> measureFrom(names, 0));
+    /** Leaves out a group that has been dropped. */
+    CompletableFuture<List<MeasuredGroup>> run(List<String> names) {
+        return measureFrom(names, 0);
     }
 
     private CompletableFuture<List<MeasuredGroup>> measureFrom(List<String> names, int first) {
         if (first == names.size()) {
-            measured.sort(Comparator.comparing(each -> each.lag().group().name()));
             return completedFuture(measured);
         }
         // The groups so far are a guide to how many streams the next ones have, but the heap must not depend on it.
         int step = (int) Math.max(1, Math.min(STREAMS_A_STEP / mostStreams, mostAtOnce));
         int end = Math.min(names.size(), first + (first == 0 ? 1 : step));
+        stepBeganMicros = context.loop().nowMicros();
         return Futures.all(names.subList(first, end).stream().map(this::measure).toList())
                 .thenCompose(done -> {
                     counts.forgetExpiries();
@@ -104,18 +107,24 @@ final class LagRound {
 
     private void record(GroupStatus group) {
         mostStreams = Math.max(mostStreams, group.streams().size());
-        keep(new GroupProgress(
-                group.group(), group.streams().stream().map(this::withExpiry).toList(), ""));
+        Set<String> held = group.streams().stream()
+                .filter(stream -> !stream.worker().isEmpty())
+                .map(StreamStatus::feed)
+                .collect(Collectors.toSet());
+        List<GroupProgress.Stream> streams = group.streams().stream()
+                .map(stream -> withExpiry(stream, !held.isEmpty() && !held.contains(stream.feed())))
+                .toList();
+        keep(new GroupProgress(group.group(), streams, ""));
     }
 
     private void keep(GroupProgress progress) {
-        measured.add(MeasuredGroup.of(progress, context.stampMillis()));
+        measured.add(MeasuredGroup.of(progress, context.stampMillis(), stepBeganMicros));
     }
 
-    private GroupProgress.Stream withExpiry(StreamStatus stream) {
+    private GroupProgress.Stream withExpiry(StreamStatus stream, boolean isLeft) {
         long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
-        return new GroupProgress.Stream(
-                stream, kept, counts.isExpiry(stream.lag().problem()));
+        boolean expired = counts.isExpiry(stream.lag().problem()) || GroupProbe.isMarkedExpired(stream);
+        return new GroupProgress.Stream(stream, kept, expired, isLeft);
     }
 
     private long keptMillis(StreamOf which) {

@@ -38,10 +38,7 @@ final class Reporter {
     private static final long METRICS_PATIENCE_MICROS = 3_000_000;
     private static final long DOCTOR_PATIENCE_MICROS = 10_000_000;
 
-    /** Measuring costs about the same for each stream of each group, so the more there are, the rarer it gets. */
-    private static final long LAG_AGE_MICROS_A_STREAM = 7_500;
-
-    /** Likewise for asking every node, which the page would otherwise do each second while anything is amiss. */
+    /** The more nodes there are, the more rarely the page asks them all while anything is amiss. */
     private static final long SURVEY_AGE_MICROS_A_NODE = 5_000;
 
     private final NodeContext context;
@@ -49,10 +46,8 @@ final class Reporter {
     private final RemoteQueries remoteQueries;
     private final CachedValue<ClusterStatus> status;
     private final CachedValue<HealthSample> sighting;
-    private final CachedValue<List<MeasuredGroup>> groups;
+    private final Lags lags;
     private final CachedValue<Overview> overview;
-    private @Nullable LagRound lastRound;
-    private long streamsMeasured;
 
     /** The last status, unless the catalog has changed since. */
     private @Nullable ClusterStatus lastStatus;
@@ -65,7 +60,7 @@ final class Reporter {
         this.status = new CachedValue<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
         this.sighting = new CachedValue<>(loop, () -> HealthSample.take(context, remoteQueries));
-        this.groups = new CachedValue<>(loop, this::measureGroups);
+        this.lags = new Lags(context, remoteQueries, sighting);
         this.overview = new CachedValue<>(loop, this::gatherOverview);
     }
 
@@ -88,12 +83,12 @@ final class Reporter {
         return sighting.within(METRICS_AGE_MICROS)
                 .thenCompose(seen -> statusGiven(seen, METRICS_AGE_MICROS))
                 .thenCombine(
-                        groups.withinOrLast(lagAge(METRICS_AGE_MICROS), METRICS_PATIENCE_MICROS), Reporter::summaryOf);
+                        lags.paced(METRICS_AGE_MICROS, METRICS_PATIENCE_MICROS), Reporter::summaryOf);
     }
 
     CompletableFuture<Diagnosis> diagnose() {
-        CompletableFuture<Optional<List<MeasuredGroup>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
-        CompletableFuture<List<MeasuredGroup>> round = groups.within(Long.MAX_VALUE);
+        CompletableFuture<Optional<List<MeasuredGroup>>> measuring = lags.anew(DOCTOR_PATIENCE_MICROS);
+        CompletableFuture<?> round = lags.wholeRound();
         CompletableFuture<HealthSample> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
@@ -114,7 +109,7 @@ final class Reporter {
     /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
     private CompletableFuture<Overview> gatherOverview() {
         CompletableFuture<Optional<List<MeasuredGroup>>> measuring =
-                groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
+                lags.paced(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
                 .thenCompose(earlier -> Traffic.take(remoteQueries, catalog, earlier)
                         .thenCompose(traffic -> traffic.confirms(earlier)
@@ -157,25 +152,8 @@ final class Reporter {
                         last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(maxAgeMicros)));
     }
 
-    private CompletableFuture<List<MeasuredGroup>> measureGroups() {
-        return sighting.within(0)
-                .thenCompose(seen -> {
-                    lastRound = new LagRound(context, remoteQueries, seen, lastRound);
-                    return lastRound.run();
-                })
-                .thenApply(measured -> {
-                    streamsMeasured =
-                            measured.stream().mapToLong(MeasuredGroup::streams).sum();
-                    return measured;
-                });
-    }
-
     private long surveyAge(long wantedMicros) {
         return Math.max(wantedMicros, catalog.nodes() * SURVEY_AGE_MICROS_A_NODE);
-    }
-
-    private long lagAge(long wantedMicros) {
-        return Math.max(wantedMicros, streamsMeasured * LAG_AGE_MICROS_A_STREAM);
     }
 
     private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured) {
@@ -185,9 +163,13 @@ final class Reporter {
         for (MeasuredGroup group : measured) {
             List<Finding> found = group.findings();
             findings.addAll(found);
-            if (group.lag().group().workers().isEmpty()) {
+            if (group.isUnattended()) {
                 ofAbandoned.addAll(found);
             }
+        }
+        long old = measured.stream().filter(MeasuredGroup::isOld).count();
+        if (old > 0) {
+            findings.add(GroupDoctor.measuredLongAgo(old));
         }
         findings.addAll(TenantDoctor.examine(seen));
         findings.addAll(ProducerDoctor.examine(seen));

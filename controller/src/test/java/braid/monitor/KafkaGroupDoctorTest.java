@@ -11,6 +11,8 @@ import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.GetOverview;
+import braid.protocol.MonitorProtocol.Severity;
 import braid.wire.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,12 +70,28 @@ final class KafkaGroupDoctorTest {
         assertThat(ward.only(Ailment.LAG_UNKNOWN).cause()).contains("325", "beyond the end");
     }
 
+    @Test
+    void offsetsInATopicThatItsConsumersNoLongerReadAreNeverCritical() {
+        ward.world.await(ward.client.admin().createTable("returns", 1));
+        commit(299, "returns");
+        ward.runFor(310);
+
+        assertThat(ward.findings())
+                .noneMatch(finding -> finding.severity() == Severity.CRITICAL)
+                .anyMatch(finding -> finding.remedy().contains("--group billing --topic topic --delete-offsets"));
+        assertThat(ward.ask(new GetOverview()).groups().get(0).expiresInMillis()).isPositive();
+    }
+
     private void commit(long offset) {
+        commit(offset, "topic");
+    }
+
+    private void commit(long offset, String topicOfMember) {
         ward.ask(new WriteKafkaGroup(
                 "billing",
                 new KafkaGroup(
                         ward.ask(new ReadKafkaGroup("billing")).revision(),
-                        List.of(new KafkaMember("till", List.of(new KafkaPartition("topic", 0)), 0)),
+                        List.of(new KafkaMember("till", List.of(new KafkaPartition(topicOfMember, 0)), 0)),
                         List.of(new KafkaOffset("topic", 0, offset, "", identity)),
                         Bytes.EMPTY),
                 ward.ask(new GetGroupTicket("billing"))));

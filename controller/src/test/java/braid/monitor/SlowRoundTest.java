@@ -26,7 +26,10 @@ class SlowRoundTest {
             diagnosis = ward.ask(new Diagnose());
         }
         assertThat(diagnosis.groups()).isEqualTo(GROUPS);
-        assertThat(diagnosis.findings()).isEmpty();
+        assertThat(diagnosis.findings())
+                .as("The round took minutes, so its first measurements are old.")
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.cause()).endsWith("groups is old."));
     }
 
     @Test

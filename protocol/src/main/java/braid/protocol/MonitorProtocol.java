@@ -67,9 +67,14 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * @param expiresInMillis the time that it has, at least, until retention removes that change; 0 once it has
      * @param heldStreams the streams that wait at a hand-off
      * @param problem if not empty, why the lag of some or all streams is not known
+     * @param ageMillis how long ago this was measured
      */
     public record GroupLag(
-            GroupSummary group, long changes, long millis, long expiresInMillis, int heldStreams, String problem) {
+            GroupSummary group, long changes, long millis, long expiresInMillis, int heldStreams, String problem, long ageMillis) {
+
+        public GroupLag aged(long age, String why) {
+            return new GroupLag(group, changes, millis, expiresInMillis, heldStreams, why, age);
+        }
 
         /** Returns whether the lag says anything. A 0 over only some of the streams would pass for caught up. */
         public boolean hasLag() {

@@ -67,6 +67,12 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
         throw unsafe(offset, Offset.NONE);
     }
 
+    /** Returns whether retention has removed all of an offset's era, so that nobody can tell any more whether it was lost. */
+    public boolean isInTrimmedEra(long offset) {
+        int next = eras.lastIndexOf(Offset.NONE);
+        return next >= 0 && (offset == 0 || offset >= first) && offset < bases.get(next) - COUNTED_BACK;
+    }
+
     /** Returns why an offset does not exist in a partition that ends at a position, or nothing. Throws if it is unsafe. */
     public String faultOf(long offset, long end) {
         return positionOf(offset) <= end
@@ -85,6 +91,12 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
     }
 
     private BraidException unsafe(long offset, long kept) {
+        if (isInTrimmedEra(offset)) {
+            return new BraidException(
+                    ErrorCode.CURSOR_UNSAFE,
+                    "Offset " + offset + " has passed retention: it is from before a forced recovery or a restore, and no"
+                            + " change of that time is kept. Reload your copy, then seek to a time or to the beginning.");
+        }
         return new BraidException(
                 ErrorCode.CURSOR_UNSAFE,
                 "Offset " + offset

@@ -138,6 +138,7 @@ final class Exposition {
         List<GroupLag> found =
                 groups.stream().filter(lag -> !lag.group().feeds().isEmpty()).toList();
         gauges("group_lag_known", groups, name, lag -> lag.problem().isEmpty() ? 1 : 0);
+        gauges("group_lag_age_seconds", groups, name, lag -> lag.ageMillis() / 1e3);
         gauges("group_lag_changes", known, name, GroupLag::changes);
         gauges("group_lag_seconds", known, name, lag -> lag.millis() / 1e3);
         gauges(
