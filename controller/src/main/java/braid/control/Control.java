@@ -3,6 +3,7 @@ package braid.control;
 import braid.catalog.CatalogCopy;
 import braid.metadata.CatalogSync;
 import braid.metadata.Editor;
+import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.peer.NodeContext;
 import braid.placement.FailureDetector;
@@ -56,7 +57,8 @@ public final class Control {
         greeter.start();
         founders.start();
         new NewsCheck(context, shards.replicas(), catalog, greeter, founders).start();
-        new OnlyVoterCheck(context, shards.replicas(), catalog, founders).start();
+        NewestCensus newest = new NewestCensus(context.self(), catalog, surveyor, spreader);
+        new OnlyVoterCheck(context, shards.replicas(), catalog, founders, newest).start();
         founding.start(context.dispatcher());
         new Forks(context, catalog).start();
         new DuplicateNodeCheck(context, shards.replicas(), catalog).start();

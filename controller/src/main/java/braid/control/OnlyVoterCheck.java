@@ -1,71 +1,115 @@
 package braid.control;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import braid.link.Futures;
+import braid.metadata.Census;
+import braid.metadata.ControlProtocol.Report;
+import braid.metadata.NewestCensus;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
-import braid.raft.Raft;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Checks the logs that start with this node as their only voter against the catalog. The whole folder may be from before the
- * cluster grew, which nothing in it shows. So they wait until the {@link Founders} have been asked for a newer copy.
+ * Holds the logs that start with this node as their only voter. The whole folder may be from before they grew, which nothing in it
+ * shows. So each waits for every node that may have become a voter since, however long that takes, or for a forced recovery.
  */
 final class OnlyVoterCheck {
+    private static final long ROUND_MICROS = 250_000;
+
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Founders founders;
+    private final NewestCensus survey;
 
-    OnlyVoterCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, Founders founders) {
+    OnlyVoterCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, Founders founders, NewestCensus survey) {
         this.context = context;
         this.replicas = replicas;
         this.catalog = catalog;
         this.founders = founders;
+        this.survey = survey;
     }
 
     /** Must run in the turn of the loop that opened the replicas. */
     void start() {
-        List<Integer> shards = unsettled(replicas.shards());
-        shards.forEach(replicas::awaitWitnesses);
-        check(shards);
+        List<Integer> shards = replicas.shards();
+        unsettled(shards).forEach(log -> replicas.awaitWitnesses(log.shard()));
+        context.loop().execute(() -> check(shards));
     }
 
     private void check(List<Integer> shards) {
+        List<Integer> waiting =
+                unsettled(shards).stream().map(ReplicaStatus::shard).toList();
+        if (waiting.isEmpty()) {
+            return;
+        }
+        Runnable again = () -> context.loop().schedule(ROUND_MICROS, () -> check(waiting));
         // An operator who names a restore means the folder to be old. Its record may be in a log that has yet to be
         // applied.
         if (founders.doubt() == null || catalog.hasNamedRestore()) {
-            shards.forEach(this::compare);
-        }
-        if (!shards.isEmpty()) {
-            context.loop().schedule(Raft.TICK_MICROS, () -> check(unsettled(shards)));
+            Futures.whenDone(
+                    context.loop(),
+                    survey.take().thenAccept(census -> unsettled(waiting).forEach(log -> compare(log, census))),
+                    compared -> again.run(),
+                    unanswered -> again.run());
+        } else {
+            again.run();
         }
     }
 
-    private List<Integer> unsettled(List<Integer> shards) {
+    private List<ReplicaStatus> unsettled(List<Integer> shards) {
         return replicas.statuses().stream()
                 .filter(replica -> !replica.trusted() && replica.members().isOnlyVoter(context.self()))
-                .map(ReplicaStatus::shard)
-                .filter(shards::contains)
+                .filter(replica -> shards.contains(replica.shard()))
                 .toList();
     }
 
-    private void compare(int shard) {
-        Holding holding = catalog.holding(shard);
-        if (holding != null && hasGrown(holding)) {
+    private void compare(ReplicaStatus own, Census census) {
+        int shard = own.shard();
+        if (hasGrown(own)) {
             replicas.markOutgrown(shard);
         }
-        replicas.nameWitnesses(shard, holding == null ? List.of() : holding.nodes());
+        Stream<Integer> silent = possibleVoters(shard).stream().filter(node -> !census.isUp(node));
+        Stream<Integer> ahead = census.reports().stream().map(Report::node).filter(node -> {
+            ReplicaStatus other = census.replica(node, shard);
+            return other != null && other.endsAfter(own);
+        });
+        replicas.nameWitnesses(shard, Stream.concat(silent, ahead).toList());
+    }
+
+    /** No node votes before the catalog names it, and no shard grows during its takeover. */
+    private List<Integer> possibleVoters(int shard) {
+        Holding holding = catalog.holding(shard);
+        if (holding == null || !isCatalogSureOf(shard)) {
+            return catalog.members().stream().map(Member::node).toList();
+        }
+        return catalog.get(Schema.TAKEOVER, shard) == null ? holding.voters() : List.of();
+    }
+
+    /** A catalog that was recovered after the shard may be from an old disk itself. */
+    private boolean isCatalogSureOf(int shard) {
+        int recoveredLast = catalog.recoveries().stream()
+                .filter(recovery -> !recovery.isRestore())
+                .map(Catalog.Recovery::shard)
+                .filter(recovered -> recovered == shard || recovered == Catalog.SHARD)
+                .reduce(shard, (earlier, later) -> later);
+        return catalog.hasBeenCurrent() && recoveredLast != Catalog.SHARD;
     }
 
     /** During a move, and after a forced recovery, the catalog also names nodes that have yet to become voters. */
-    private boolean hasGrown(Holding holding) {
-        return !holding.isMoving()
+    private boolean hasGrown(ReplicaStatus own) {
+        Holding holding = catalog.holding(own.shard());
+        return holding != null
+                && !holding.isMoving()
                 && !holding.replicas().equals(List.of(context.self()))
-                && catalog.recoveries().stream().noneMatch(each -> !each.isRestore() && each.shard() == holding.shard())
-                && replicas.statuses().stream()
-                        .noneMatch(own -> own.shard() == holding.shard() && Eras.of(own.term()) != 0);
+                && catalog.recoveries().stream().noneMatch(each -> !each.isRestore() && each.shard() == own.shard())
+                && Eras.of(own.term()) == 0;
     }
 }

@@ -18,6 +18,7 @@ import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Report;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
+import braid.metadata.NewestCensus;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -35,12 +36,10 @@ import braid.recovery.RecoveryProtocol.RecordRecoveries;
 import braid.recovery.RecoveryProtocol.TakeOverCatalog;
 import braid.recovery.RecoveryProtocol.TakenOver;
 import braid.shard.Shards;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
@@ -56,7 +55,7 @@ public final class ShardRecovery {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Editor editor;
-    private final Surveyor surveyor;
+    private final NewestCensus newest;
     private final CatalogSync spreader;
     private final RecoveryBroadcaster herald;
 
@@ -71,7 +70,7 @@ public final class ShardRecovery {
         this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
-        this.surveyor = surveyor;
+        this.newest = new NewestCensus(context.self(), catalog, surveyor, spreader);
         this.spreader = spreader;
         this.herald = new RecoveryBroadcaster(context, catalog, spreader);
     }
@@ -84,7 +83,7 @@ public final class ShardRecovery {
         context.dispatcher()
                 .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         context.dispatcher()
-                .serve(FindSilentNodes.class, (link, asked) -> surveyNewest().thenApply(this::silentIn));
+                .serve(FindSilentNodes.class, (link, asked) -> newest.take().thenApply(this::silentIn));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         herald.start();
@@ -95,22 +94,7 @@ public final class ShardRecovery {
     }
 
     private CompletableFuture<Census> survey() {
-        return catalog.refresh().exceptionally(behind -> null).thenCompose(fresh -> surveyNewest());
-    }
-
-    /** A newer copy of the catalog may name further nodes, whose copies may be newer still. */
-    private CompletableFuture<Census> surveyNewest() {
-        List<Integer> asked = nodes();
-        return surveyor.survey(asked)
-                .thenCompose(census -> catchUp(census)
-                        .thenCompose(newest -> asked.containsAll(nodes()) ? completedFuture(census) : surveyNewest()));
-    }
-
-    /** This node's copy may be from before it became a member. */
-    private List<Integer> nodes() {
-        return Stream.concat(catalog.members().stream().map(Schema.Member::node), Stream.of(context.self()))
-                .distinct()
-                .toList();
+        return catalog.refresh().exceptionally(behind -> null).thenCompose(fresh -> newest.take());
     }
 
     private SilentNodes silentIn(Census census) {
@@ -236,14 +220,6 @@ public final class ShardRecovery {
 
     private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
         return Futures.retrying(context.loop(), WAIT_MICROS, attempt);
-    }
-
-    private CompletableFuture<?> catchUp(Census census) {
-        return census.reports().stream()
-                .filter(report -> report.edition().isAfter(catalog.edition()))
-                .max(Comparator.comparing(Report::edition))
-                .map(newest -> fetchFrom(newest.node()))
-                .orElse(completedFuture(null));
     }
 
     private CompletableFuture<Void> fetchFrom(int node) {

@@ -273,7 +273,7 @@ public final class Raft {
         }
     }
 
-    /** These nodes may be voters, though the log names no other. */
+    /** These nodes may be voters, though the log names no other. It leads alone only once all have answered. */
     public void onWitnesses(List<Integer> nodes) {
         if (inquiry != null) {
             inquiry.onWitnesses(nodes);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The disk may have forgotten the members too. So the members that count are those of the most up-to-date log among
  * the answers, and each answer may name more nodes to ask. A log with this node as its only voter names nobody, and may be from
- * before the shard grew. So such a replica also asks the <em>witnesses</em> that its node names.
+ * before the shard grew. So such a replica also waits for the <em>witnesses</em> that its node names.
  */
 final class TermInquiry {
     private static final int RETRY_TICKS = 4;
@@ -31,6 +31,8 @@ final class TermInquiry {
 
     /** Whether its node has yet to name the witnesses. */
     private boolean awaitsWitnesses;
+
+    private List<Integer> witnesses = List.of();
 
     /** Whether nodes that it does not know may yet call. */
     private boolean listens;
@@ -81,10 +83,8 @@ final class TermInquiry {
 
     void onWitnesses(List<Integer> nodes) {
         awaitsWitnesses = false;
-        if (nodes.stream().anyMatch(node -> !isHeard(node) && !asked.contains(node))) {
-            ticks = 0;
-            nodes.forEach(this::ask);
-        }
+        witnesses = nodes;
+        nodes.stream().filter(node -> !asked.contains(node)).forEach(this::ask);
     }
 
     void tick() {
@@ -218,7 +218,9 @@ final class TermInquiry {
             List<Integer> silent = asked.stream().filter(node -> !isHeard(node)).toList();
             return silent.isEmpty() ? List.of(self.node) : silent;
         }
-        List<Integer> awaited = mayBeMisled() ? self.state().firstMembers().voters() : members.presentOrFormer();
+        List<Integer> awaited = mayBeMisled()
+                ? self.state().firstMembers().voters()
+                : members.isOnlyVoter(self.node) ? witnesses : members.presentOrFormer();
         return awaited.stream().filter(voter -> !isHeard(voter)).toList();
     }
 
@@ -238,13 +240,13 @@ final class TermInquiry {
                 || (self.log.lastIndex() == 0 && answers.values().stream().noneMatch(Answer::trusted));
     }
 
-    /** An only voter that knows of no loss goes on without the witnesses that are silent, since those may never have joined. */
     private boolean mayHaveGrown() {
+        boolean isListening = ticks < PATIENCE_TICKS
+                && (listens || self.state().copied() || !asked.stream().allMatch(this::isHeard));
         return awaitsWitnesses
                 || knowsNoOtherVoter()
                 || (members.isOnlyVoter(self.node)
-                        && ticks < PATIENCE_TICKS
-                        && (listens || self.state().copied() || !asked.stream().allMatch(this::isHeard)));
+                        && (isListening || !witnesses.stream().allMatch(this::isHeard)));
     }
 
     /** Returns whether this replica has lost a part of its log, and no log that it has heard of has another voter. */

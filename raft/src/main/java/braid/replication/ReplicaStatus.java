@@ -34,6 +34,11 @@ public record ReplicaStatus(
         boolean blank,
         long sureStamp) {
 
+    /** Returns whether this log is more up to date than another. */
+    public boolean endsAfter(ReplicaStatus other) {
+        return lastTerm != other.lastTerm ? lastTerm > other.lastTerm : lastIndex > other.lastIndex;
+    }
+
     /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
     public boolean survivesLossOf(int node) {
         long others = followers.stream()

@@ -160,7 +160,7 @@ public final class Replicas {
         command(shard, Raft::awaitWitnesses);
     }
 
-    /** Has a replica that has just started ask these nodes too, whatever members its log has. */
+    /** Has an only voter that has just started wait for these nodes, in place of those that were named before. */
     public void nameWitnesses(int shard, List<Integer> nodes) {
         command(shard, raft -> raft.onWitnesses(nodes));
     }
