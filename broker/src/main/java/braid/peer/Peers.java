@@ -69,6 +69,7 @@ public final class Peers {
         this.catalog = catalog;
         this.self = self;
         loop.every(UNUSED_MICROS / 2, this::closeUnused);
+        links.reviseReasons(this::outageIfForeign);
     }
 
     /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
@@ -183,6 +184,20 @@ public final class Peers {
             }
         });
         link.onDoubted(reason -> lose(node, peer, link));
+    }
+
+    /**
+     * The calls on a link are mostly made for clients, and these have reached the right cluster. Besides, the link may lead to a process
+     * that has died. A founder's refusal stays as it is, since this node goes by it.
+     */
+    private BraidException outageIfForeign(Link link, BraidException reason) {
+        if (reason.code() == ErrorCode.WRONG_CLUSTER) {
+            for (int node : nodesWhere(peer -> peer.link == link)) {
+                warnIfRefused(requireNonNull(peers.get(node)), catalog.addressOf(node), reason);
+                return new BraidException(ErrorCode.UNAVAILABLE, reason.getMessage());
+            }
+        }
+        return reason;
     }
 
     private void lose(int node, Peer peer, Link link) {

@@ -12,6 +12,8 @@ import braid.metadata.Editor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +39,7 @@ final class Joiner {
     private final Card card;
     private final Founders founders;
     private final Consumer<BraidException> onRefused;
+    private final Set<ErrorCode> warnings = EnumSet.noneOf(ErrorCode.class);
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
@@ -108,12 +111,20 @@ final class Joiner {
             if (refusal.code() == ErrorCode.CONFLICT) {
                 onRefused.accept(refusal);
             } else {
+                warnOnce(refusal);
                 context.loop().schedule(pauseMicros + scatterMicros(), this::attempt);
                 if (!founders.isListening()) {
                     pauseMicros = Math.min(pauseMicros + pauseMicros / 8, LAST_PAUSE_MICROS);
                 }
             }
         });
+    }
+
+    /** Only the operator can end such a refusal. */
+    private void warnOnce(BraidException refusal) {
+        if (!refusal.isRetryable() && warnings.add(refusal.code())) {
+            LOG.warn("Node {} cannot join yet: {}", card.node(), refusal.getMessage());
+        }
     }
 
     private long scatterMicros() {

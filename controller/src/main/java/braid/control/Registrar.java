@@ -80,6 +80,14 @@ final class Registrar {
                     "Node %d was removed, and ids are never reused. Give a new id and an empty data folder."
                             .formatted(card.node()));
         }
+        if (known == null && catalog.nodes() == 1 && context.config().founders().size() == 1) {
+            // Only its settings can tell that node, on its disk from today, that there are others to wait for.
+            return Futures.refused(
+                    ErrorCode.INVALID_ARGUMENT,
+                    ("Node %d runs alone, and lists only itself in 'cluster.founders'. List the first three nodes there, or both of"
+                                    + " two, and restart it. Node %d then joins by itself.")
+                            .formatted(context.self(), card.node()));
+        }
         if (known == null && card.zone().isEmpty() && catalog.charter().formed() && !zones().contains("")) {
             // It would pass for a zone of its own, and could share a real one with another replica of its shards.
             return Futures.refused(

@@ -171,7 +171,10 @@ final class ClusterCommand {
 
     @Command(
             name = "add",
-            description = "Start more local nodes with the settings of node 0, and wait until they have joined.",
+            description = {
+                "Start more local nodes with the settings of node 0, and wait until they have joined.",
+                "If node 0 was alone, it is restarted with more founders."
+            },
             footer = "  braid cluster add --nodes 3")
     static final class Add extends LocalCommand {
         @Option(names = "--nodes", paramLabel = "N", description = "How many more. Default: 1.")

@@ -1,5 +1,7 @@
 package braid.local;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.authority.Authority;
 import braid.host.real.FolderLock;
 import braid.model.BraidException;
@@ -64,7 +66,20 @@ final class ClusterFolder {
 
     /** Writes the files of more nodes, and returns those. */
     List<LocalNode> add(int count, IntFunction<Map<String, String>> settings) throws IOException {
-        return create(count, firstPort(), node(0).configuration().require(Settings.SIZE), settings);
+        List<LocalNode> added = create(count, firstPort(), node(0).configuration().require(Settings.SIZE), settings);
+        if (hasOneFounder()) {
+            for (LocalNode node : nodes) {
+                Map<String, String> own = new LinkedHashMap<>(node.configuration().text());
+                own.put(Settings.FOUNDERS.name(), Ports.addressesOf(Settings.foundersOf(nodes.size()), firstPort()));
+                node.configure(own);
+            }
+        }
+        return added;
+    }
+
+    /** Such a cluster takes no second node. {@link #add} lists more founders, and node 0 must then be restarted. */
+    boolean hasOneFounder() {
+        return node(0).configuration().require(Settings.FOUNDERS).size() == 1;
     }
 
     /** Returns node 0's settings but for its id and addresses. */
@@ -91,12 +106,15 @@ final class ClusterFolder {
             int count, int firstPort, int foundingSize, IntFunction<Map<String, String>> more) throws IOException {
         int first = nodes.size();
         Ports.requireFree(firstPort + first * Ports.PER_NODE, count * Ports.PER_NODE);
+        String founders = first == 0
+                ? Ports.addressesOf(Settings.foundersOf(foundingSize), firstPort)
+                : requireNonNull(node(0).configuration().text().get(Settings.FOUNDERS.name()));
         for (int id = first; id < first + count; id++) {
             Map<String, String> settings = new LinkedHashMap<>();
             settings.put(Settings.ID.name(), Integer.toString(id));
             settings.put(Settings.DATA.name(), LocalNode.DATA);
             settings.put(Settings.LISTEN.name(), Ports.addressOf(id, firstPort));
-            settings.put(Settings.FOUNDERS.name(), Ports.addressesOf(Settings.foundersOf(foundingSize), firstPort));
+            settings.put(Settings.FOUNDERS.name(), founders);
             settings.put(Settings.SIZE.name(), Integer.toString(foundingSize));
             if (authority().exists()) {
                 settings.put(

@@ -223,13 +223,18 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts empty nodes with the next numbers, which join the cluster. */
+    /** Starts empty nodes with the next numbers, which join the cluster. A node that was alone is restarted for that. */
     public void add(int count) {
         if (count < 1 || count > MAX_NODES - size()) {
             throw invalid("From 1 to " + (MAX_NODES - size()) + " nodes can be added, not " + count + ".");
         }
         try {
+            boolean needsRestart = folder.hasOneFounder() && pid(0).isPresent();
             launch(folder.add(count, plan.settings()));
+            if (needsRestart) {
+                kill(0);
+                start(0);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -84,6 +84,11 @@ final class LocalNode {
 
     void create(Map<String, String> settings) throws IOException {
         Files.createDirectory(folder);
+        configure(settings);
+    }
+
+    /** Replaces the settings, as of the node's next start. */
+    void configure(Map<String, String> settings) throws IOException {
         Files.write(
                 config,
                 settings.entrySet().stream()

@@ -21,10 +21,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * A run in which a cluster grows back from a forced recovery. Then all nodes lose power, and one returns
+ * A run in which a cluster grows from one node, or back from a forced recovery. Then all nodes lose power, and one returns
  * first, on its disk from any earlier moment.
  *
- * <p>While it is alone it acknowledges nothing. No node stops, and no write that was acknowledged since the recovery is lost.
+ * <p>While it is alone it acknowledges nothing. No node stops, and no write that was acknowledged since then is lost.
  */
 final class OldDisks {
     private static final String TABLE = "orders";
@@ -45,7 +45,7 @@ final class OldDisks {
         cluster = new SimCluster(
                 world,
                 new Plan(
-                        random.nextInt(3, 7),
+                        random.nextInt(4) == 0 ? 1 : random.nextInt(3, 7),
                         random.nextInt(2, 5),
                         new Policy(Policy.DEFAULT.retention(), 0, Duration.ofSeconds(3)),
                         Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
@@ -61,7 +61,11 @@ final class OldDisks {
         log.accept("an old disk of " + returning.name() + ", in " + cluster.plan);
         cluster.createTable(TABLE, 12, "");
         awaitHealth();
-        recoverAndGrowBack();
+        if (cluster.nodes.size() == 1) {
+            grow();
+        } else {
+            recoverAndGrowBack();
+        }
         awaitHealth();
         write();
 
@@ -84,7 +88,24 @@ final class OldDisks {
         check(acknowledged.isEmpty(), "Acknowledged writes were lost with one old disk", acknowledged);
     }
 
-    /** The lost nodes return on empty disks, and are then needed for the growth or not. */
+    /** The operator lists more founders only if the cluster does not grow without them. */
+    private void grow() {
+        takeImagesWithin(1_000_000);
+        write();
+        cluster.addNode();
+        cluster.addNode();
+        takeImagesWithin(4_000_000);
+        world.runFor(15_000_000);
+        if (cluster.votersOf(0).size() == 1) {
+            log.accept("listing three founders");
+            returning.listFounders(3);
+            returning.restart();
+            takeImagesWithin(6_000_000);
+            world.runFor(15_000_000);
+        }
+    }
+
+    /** The lost nodes return on empty disks. */
     private void recoverAndGrowBack() {
         List<SimNode> lost = cluster.nodes.stream()
                 .filter(node -> node != returning && random.nextInt(4) > 0)

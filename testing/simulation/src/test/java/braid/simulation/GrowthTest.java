@@ -14,6 +14,7 @@ import braid.testing.SimHost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +39,7 @@ class GrowthTest extends Story {
     }
 
     @Test
-    void norDoesTheSurvivorOfARecovery() throws IOException {
+    void aSurvivorLeadsNothingAloneOnceDamageHasCutItsJournal() throws IOException {
         int recoveries = surviveAlone();
         node(1).restart();
         node(2).restart();
@@ -51,7 +52,7 @@ class GrowthTest extends Story {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesAFolderFromBeforeTheGrowth(boolean leavesNoTrace) {
+    void aFolderFromBeforeTheGrowthLeadsNothingAlone(boolean leavesNoTrace) {
         beginAlone();
         SimDisk.Image early = disk().copy();
         grow();
@@ -83,33 +84,101 @@ class GrowthTest extends Story {
     }
 
     @Test
-    void aRestartBeforeTheSecondNodeVotesIsNoRecovery() {
+    void aNodeThatListsOnlyItselfTakesNoSecondOne() {
         beginAlone();
         cluster.addNode();
-        world.runUntil(() -> catalog().replicasOf(Catalog.SHARD).size() == 2);
-        node(1).host.crash();
-        pass(1);
-        node(0).restart();
-        awaitHealth();
-        save("without the newcomer");
-        node(1).restart();
-        grow();
+        cluster.addNode();
+        pass(20);
 
+        assertThat(catalog().members()).hasSize(1);
+        save("still alone");
+        grow();
         assertNothingIsLost(0);
     }
 
     @Test
-    void norIsARestartOfASurvivorASecondOne() {
+    void aRolledBackFolderFromWhenItsNodeWasAloneTakesNoWriteWhileItIsCutOff() {
+        beginAlone();
+        SimDisk.Image early = disk().copy();
+        grow();
+        cluster.nodes.forEach(node -> node.host.kill());
+
+        disk().restore(early);
+
+        assertTakesNoWriteAlone();
+        assertNothingIsLost(0);
+    }
+
+    /** Its disk could as well be from before a growth that went on to its end. */
+    @Test
+    void aNodeThatRestartsBeforeTheSecondOneVotesWaitsForItAndNeedsNoRecovery() {
+        beginAlone();
+        cluster.addNode();
+        restartWithFounders(2);
+        world.runUntil(() -> node(0).isRunning() && catalog().replicasOf(Catalog.SHARD).size() == 2);
+        node(1).host.crash();
+        pass(1);
+
+        assertTakesNoWriteAlone();
+        grow();
+        assertNothingIsLost(0);
+    }
+
+    @Test
+    void aSurvivorThatRestartsBeforeItsShardsHaveGrownNeedsNoSecondRecoveryOnceTheOthersRun() {
         int recoveries = surviveAlone();
         node(1).restart();
         world.runUntil(() -> catalog().replicasOf(Catalog.SHARD).size() == 2);
         node(1).host.crash();
         pass(1);
+
+        assertTakesNoWriteAlone();
+        assertNothingIsLost(recoveries);
+    }
+
+    @Test
+    void aSurvivorsOldDiskTakesNoWriteAndStopsNoSoundNode() {
+        int recoveries = surviveAlone();
+        SimDisk.Image alone = disk().copy();
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitThreeCopies();
+        save("grown");
+        cluster.nodes.forEach(node -> node.host.kill());
+
+        disk().restore(alone);
+
+        assertTakesNoWriteAlone();
+        assertNothingIsLost(recoveries);
+    }
+
+    @Test
+    void aSurvivorThatRestartsAloneSaysWhomItWaitsForAndCanBeRecoveredAgain() {
+        int recoveries = surviveAlone();
+        node(0).restart();
+        pass(20);
+
+        assertThat(world.await(cluster.operator.admin().status()).shards())
+                .allMatch(shard -> shard.leader() < 0 && shard.waitingFor().equals(List.of(1, 2)));
+        assertThat(world.await(ForcedRecovery.ofAll(cluster.operator.admin()))).hasSize(recoveries);
+        writer = new SimWriter(cluster);
+        save("alone again");
+        cluster.nodes.forEach(SimNode::startIfDown);
+        assertNothingIsLost(2 * recoveries);
+    }
+
+    @Test
+    void aCatalogThatIsRecoveredFromAnOldDiskLetsNoShardOfThatDiskGoOn() {
+        surviveAlone();
         node(0).restart();
         pass(5);
-        cluster.nodes.forEach(SimNode::startIfDown);
 
-        assertNothingIsLost(recoveries);
+        world.await(ForcedRecovery.ofShard(cluster.operator.admin(), Catalog.SHARD));
+        pass(20);
+
+        assertThat(cluster.leaderOf(Catalog.SHARD)).isPresent();
+        assertThat(cluster.leaderOf(0)).isEmpty();
+        cluster.nodes.forEach(SimNode::startIfDown);
+        assertNothingIsLost(4);
     }
 
     @ParameterizedTest
@@ -125,6 +194,9 @@ class GrowthTest extends Story {
             traffic.schedule(150, 3_000_000).forEach(burst -> world.schedule(burst, faults::strike));
             world.runFor(world.random().nextLong(1_000_000));
             cluster.addNode();
+            if (node(0).config.founders().size() == 1) {
+                restartWithFounders(2);
+            }
             pass(3);
         }
         faults.suspend();
@@ -177,8 +249,26 @@ class GrowthTest extends Story {
         while (cluster.nodes.size() < 3) {
             cluster.addNode();
         }
+        restartWithFounders(3);
         awaitThreeCopies();
-        node(0).listFounders(3);
+    }
+
+    private void restartWithFounders(int count) {
+        node(0).listFounders(count);
+        node(0).restart();
+    }
+
+    /** Starts node 0 while the others are down, and then those. */
+    private void assertTakesNoWriteAlone() {
+        node(0).restart();
+        SimHost host = cluster.newHost("astray");
+        CompletableFuture<?> write = cluster.client(host).writer().put("orders", "astray", "value");
+        pass(20);
+
+        assertThat(write).isNotCompleted();
+        assertThat(node(0).counter("elections_total")).isZero();
+        host.crash();
+        cluster.nodes.forEach(SimNode::startIfDown);
     }
 
     private void awaitThreeCopies() {

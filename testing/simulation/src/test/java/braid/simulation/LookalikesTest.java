@@ -14,23 +14,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Open bugs in which nodes have the same disks and messages as in another run, where what they do is right. */
 final class LookalikesTest extends Story {
-    @ExpectedToFail
-    void aRolledBackFolderFromWhenItsNodeWasAloneTakesNoWriteWhileItIsCutOff() {
-        start(1, 2, 20, 1);
-        pass(1);
-        SimDisk.Image early = node(0).host.disk().copy();
-        cluster.addNode();
-        cluster.addNode();
-        pass(20);
-        assertThat(cluster.votersOf(0)).hasSize(3);
-        cluster.nodes.forEach(node -> node.host.kill());
-
-        node(0).host.disk().restore(early);
-        node(0).restart();
-
-        assertThat(isSaved("astray")).as(SYMPTOM).isFalse();
-    }
-
     /** They are a backup of a later moment, in which the third replica is behind. */
     @ExpectedToFail
     void twoNewerFoldersThatAreNamedBesideOneSnapshotBringNothingBack() {
