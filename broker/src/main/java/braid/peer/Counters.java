@@ -16,11 +16,14 @@ public final class Counters {
     private final DeliveryWaits waits = new DeliveryWaits();
     private final Tenants tenants;
     private final DroppedProducers droppedProducers;
+    private final RollbackSigns rollbackSigns;
 
     public Counters(Loop loop) {
         this.tenants = new Tenants(loop::nowMicros);
         this.droppedProducers = new DroppedProducers(loop::nowMicros);
         add("kafka_dropped_producers_total", droppedProducers::total);
+        this.rollbackSigns = new RollbackSigns(loop::nowMicros);
+        add("rollback_signs_total", rollbackSigns::total);
     }
 
     /** Adds a number, which will be read on the loop. */
@@ -34,6 +37,10 @@ public final class Counters {
 
     public DroppedProducers droppedProducers() {
         return droppedProducers;
+    }
+
+    public RollbackSigns rollbackSigns() {
+        return rollbackSigns;
     }
 
     public DeliveryWaits waits() {

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,15 @@ public final class LossJudge {
     private final Catalog catalog;
     private final Leaders leaders;
     private final HandOffIndexes handOffs;
+    private final IntConsumer onRollback;
 
     public LossJudge(Catalog catalog, Leaders leaders) {
+        this(catalog, leaders, recoveries -> {});
+    }
+
+    /** {@code onRollback} is given the number of recoveries on record when a cursor shows a loss that none of them explains. */
+    public LossJudge(Catalog catalog, Leaders leaders, IntConsumer onRollback) {
+        this.onRollback = onRollback;
         this.catalog = catalog;
         this.leaders = leaders;
         this.handOffs = new HandOffIndexes(catalog);
@@ -187,14 +195,24 @@ public final class LossJudge {
 
     /** Asks the shards' leaders whether a position lies in their history. A mismatch may only show an unknown move. */
     public CompletableFuture<Void> confirm(View view, Position position, Lineage lineage) {
-        return ask(view, position, lineage)
+        Runnable onLost = () -> reportUnlessExplained(position, lineage);
+        return ask(view, position, lineage, view.followsLayouts() ? () -> {} : onLost)
                 .exceptionallyCompose(
                         error -> view.followsLayouts() && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)
-                                ? catalog.refresh().thenCompose(fresh -> ask(view, position, lineage))
+                                ? catalog.refresh().thenCompose(fresh -> ask(view, position, lineage, onLost))
                                 : CompletableFuture.failedFuture(error));
     }
 
-    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage) {
+    /** A backup that is restored twice gives two histories with equally many records, which only their times tell apart. */
+    private void reportUnlessExplained(Position position, Lineage lineage) {
+        List<Catalog.Recovery> all = catalog.recoveries();
+        long millis = catalog.dates().millisOf(position.stamp());
+        if (all.size() == lineage.recoveries() && all.stream().allMatch(recovery -> recovery.millis() <= millis)) {
+            onRollback.accept(all.size());
+        }
+    }
+
+    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage, Runnable onLost) {
         long stamp = position.stamp();
         long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
         return catalog.requireFeed(view.feed()).thenCompose(feed -> {
@@ -209,10 +227,16 @@ public final class LossJudge {
                                     stamp,
                                     part.getValue().isEmpty() ? closed : Math.max(closed, lineage.earliestAt()))))
                             .toList())
+                    .whenComplete((epochs, error) -> {
+                        if (error != null && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)) {
+                            onLost.run();
+                        }
+                    })
                     .thenAccept(epochs -> {
                         int sum =
                                 Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
                         if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
+                            onLost.run();
                             throw unsafe(stamp, catalog);
                         }
                         if (sum == Lineage.UNKNOWN_EPOCH) {

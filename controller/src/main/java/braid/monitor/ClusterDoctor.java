@@ -83,6 +83,16 @@ final class ClusterDoctor {
         catalog.all(Schema.SLOW, "").forEach(doctor::examineSlow);
         sighting.nodes.forEach(doctor::examine);
         doctor.examineClocks(sighting);
+        if (sighting.nodes.stream().anyMatch(Seen::rolledBack)) {
+            doctor.add(
+                    CRITICAL,
+                    Ailment.ROLLED_BACK,
+                    "the cluster",
+                    "A reader has come with a cursor that the shards no longer reach, and no restore or recovery is on record for it."
+                            + " If the disks have gone back, Kafka consumers skip records, and revoked tokens and an old retention apply again.",
+                    "If they have, run 'braid cluster recover --restored --force' before the nodes next restart."
+                            + " Otherwise find the reader that got CURSOR_UNSAFE: its cursor is from a copy of this cluster.");
+        }
         if (status.shards().size() <= 1) {
             doctor.add(
                     CRITICAL,

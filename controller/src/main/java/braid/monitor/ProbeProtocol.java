@@ -28,6 +28,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
      * @param droppedProducers whether it has hung up on a Kafka producer with acks=0 in the last hour
+     * @param rolledBack whether a cursor has shown it a rollback in the last hour, which is still not on record
      */
     @Tag(265)
     record Seen(
@@ -43,7 +44,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Tally> tables,
             List<Tally> feeds,
             List<Use> heaviest,
-            boolean droppedProducers)
+            boolean droppedProducers,
+            boolean rolledBack)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a change may be trimmed from it. */

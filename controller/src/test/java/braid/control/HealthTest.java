@@ -12,7 +12,7 @@ class HealthTest {
     @Test
     void aGrowingClusterIsHealthyOnlyWithThreeCopiesOfEverything() {
         TestCluster cluster = TestCluster.of(1);
-        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.growToThree();
 
         assertThreeCopies(first(cluster, now -> now.healthy() && now.nodes().size() == 3));
     }

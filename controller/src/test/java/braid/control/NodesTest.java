@@ -64,8 +64,7 @@ class NodesTest {
         TestCluster small = TestCluster.of(1);
         small.await(small.admin.createTable("orders", 100));
         List<String> written = small.write("orders", "k", 100);
-        small.start(1);
-        small.start(2);
+        small.growToThree();
 
         small.awaitStatus(now -> now.healthy()
                 && now.shards().stream().allMatch(shard -> shard.replicas().size() == 3)

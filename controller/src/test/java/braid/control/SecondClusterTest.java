@@ -20,8 +20,7 @@ class SecondClusterTest {
         TestCluster cluster = TestCluster.of(1);
         cluster.await(cluster.admin.createTable("orders", 100));
         List<String> keys = cluster.write("orders", "k", 200);
-        cluster.start(1);
-        cluster.start(2);
+        cluster.growToThree();
         long id = cluster.awaitStatus(now -> now.healthy()
                         && now.shards().stream()
                                 .allMatch(shard -> shard.replicas().size() == 3))

@@ -138,6 +138,13 @@ public final class TestCluster {
                 .toList();
     }
 
+    /** Starts nodes 1 and 2 beside the only one, and restarts that with three founders. Later starts list one again. */
+    public void growToThree() {
+        IntStream.of(1, 2).forEach(this::start);
+        kill(0);
+        start(config(0, address(0), IntStream.range(0, 3).mapToObj(TestCluster::address).toList()));
+    }
+
     public void kill(int... which) {
         Arrays.stream(which).forEach(node -> host(node).kill());
     }

@@ -121,10 +121,10 @@ class SlowSurvivorTest {
     }
 
     @Test
-    void norDoesAFolderFromWhenItsNodeWasAlone() {
+    void aFolderFromWhenItsNodeWasAloneLosesNoWrite() {
         found(1);
         var early = cluster.host(0).disk().copy();
-        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.growToThree();
         cluster.awaitStatus(status -> status.nodes().size() == 3 && status.healthy());
         cluster.kill(0);
         cluster.runFor(3_000);

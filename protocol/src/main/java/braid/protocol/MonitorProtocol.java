@@ -168,6 +168,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HELD_BACK,
         TOKENS_SUSPENDED,
         DISK_HUNG,
-        AWAITS_CONSENT
+        AWAITS_CONSENT,
+        ROLLED_BACK
     }
 }
