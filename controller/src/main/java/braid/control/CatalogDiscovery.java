@@ -137,13 +137,19 @@ final class CatalogDiscovery {
     private void believe(Card other) {
         int node = other.node();
         String known = catalog.addressOf(node);
-        if (catalogMembers().contains(node)
+        if ((catalogMembers().contains(node) || waitsForAllNodes())
                 && (known == null
                         || known.equals(other.address())
                         || !context.peers().isReachable(node))) {
             catalog.hear(node, other.address());
             rearm(beliefExpiries, node, () -> catalog.forgetHeard(node));
         }
+    }
+
+    /** See {@link OnlyVoterCheck}. */
+    private boolean waitsForAllNodes() {
+        ReplicaStatus own = replicas.status(Catalog.SHARD);
+        return own != null && !own.trusted() && own.members().isOnlyVoter(context.self());
     }
 
     /** A card that is passed on renews only the belief in it, or the nodes would keep an old one alive between them. */

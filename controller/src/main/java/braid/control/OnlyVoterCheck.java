@@ -2,18 +2,20 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
-import braid.catalog.Schema.Member;
 import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
 import braid.metadata.Census;
 import braid.metadata.ControlProtocol.Report;
 import braid.metadata.NewestCensus;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
+import braid.recovery.PossibleVoters;
+import braid.recovery.RecoveryProtocol.ResumeCatalog;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,9 @@ final class OnlyVoterCheck {
     private final Founders founders;
     private final NewestCensus survey;
 
+    /** The nodes that a forced recovery of the catalog gives up, if its command has lasted through this node's restart. */
+    private List<Integer> givenUp = List.of();
+
     OnlyVoterCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, Founders founders, NewestCensus survey) {
         this.context = context;
         this.replicas = replicas;
@@ -39,6 +44,10 @@ final class OnlyVoterCheck {
 
     /** Must run in the turn of the loop that opened the replicas. */
     void start() {
+        context.dispatcher().serve(ResumeCatalog.class, (link, resume) -> {
+            givenUp = resume.silent();
+            return CompletableFuture.completedFuture(new Done());
+        });
         List<Integer> shards = replicas.shards();
         unsettled(shards).forEach(log -> replicas.awaitWitnesses(log.shard()));
         context.loop().execute(() -> check(shards));
@@ -76,31 +85,13 @@ final class OnlyVoterCheck {
         if (hasGrown(own)) {
             replicas.markOutgrown(shard);
         }
-        Stream<Integer> silent = possibleVoters(shard).stream().filter(node -> !census.isUp(node));
+        Stream<Integer> silent = PossibleVoters.of(shard, catalog, catalog.hasBeenCurrent()).stream()
+                .filter(node -> !census.isUp(node) && !(shard == Catalog.SHARD && givenUp.contains(node)));
         Stream<Integer> ahead = census.reports().stream().map(Report::node).filter(node -> {
             ReplicaStatus other = census.replica(node, shard);
             return other != null && other.endsAfter(own);
         });
         replicas.nameWitnesses(shard, Stream.concat(silent, ahead).toList());
-    }
-
-    /** No node votes before the catalog names it, and no shard grows during its takeover. */
-    private List<Integer> possibleVoters(int shard) {
-        Holding holding = catalog.holding(shard);
-        if (holding == null || !isCatalogSureOf(shard)) {
-            return catalog.members().stream().map(Member::node).toList();
-        }
-        return catalog.get(Schema.TAKEOVER, shard) == null ? holding.voters() : List.of();
-    }
-
-    /** A catalog that was recovered after the shard may be from an old disk itself. */
-    private boolean isCatalogSureOf(int shard) {
-        int recoveredLast = catalog.recoveries().stream()
-                .filter(recovery -> !recovery.isRestore())
-                .map(Catalog.Recovery::shard)
-                .filter(recovered -> recovered == shard || recovered == Catalog.SHARD)
-                .reduce(shard, (earlier, later) -> later);
-        return catalog.hasBeenCurrent() && recoveredLast != Catalog.SHARD;
     }
 
     /** During a move, and after a forced recovery, the catalog also names nodes that have yet to become voters. */

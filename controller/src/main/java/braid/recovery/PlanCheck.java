@@ -11,15 +11,20 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.raft.Eras;
+import braid.replication.ReplicaStatus;
 import java.util.List;
+import java.util.Optional;
 
 /** Holds a forced recovery to the plan that the operator has seen. It compares that with one survey, and never mends it. */
 final class PlanCheck {
     private final CatalogCopy catalog;
+    private final Census census;
     private final RecoveryPlanner planner;
 
     PlanCheck(CatalogCopy catalog, Census census) {
         this.catalog = catalog;
+        this.census = census;
         this.planner = new RecoveryPlanner(catalog, census);
     }
 
@@ -33,6 +38,22 @@ final class PlanCheck {
         return plan.stream()
                 .filter(step -> !isRecorded(step) && planner.isStillDue(step))
                 .toList();
+    }
+
+    /** Returns the catalog's step, if the plan is unfinished and that survivor has restarted since it took over. */
+    Optional<Recovered> interrupted(List<Recovered> plan) {
+        plan.forEach(this::requireNoOtherRecovery);
+        return plan.stream()
+                .filter(step -> step.shard() == Catalog.SHARD && !plan.stream().allMatch(this::isFinished))
+                .filter(step -> {
+                    ReplicaStatus log = census.replica(step.survivor(), Catalog.SHARD);
+                    return log != null
+                            && !log.trusted()
+                            && !log.blank()
+                            && log.members().isOnlyVoter(step.survivor())
+                            && Eras.of(log.lastTerm()) > Eras.of(step.lastTerm());
+                })
+                .findAny();
     }
 
     /** Returns the steps that were carried out. Throws if there are none, or another plan came first. */

@@ -249,7 +249,7 @@ final class RecoveryPlanner {
         return Objects.requireNonNull(census.replica(node, shard));
     }
 
-    /** Replicas that an earlier recovery has left out are set aside, and elect nobody. Nor does an only voter that has lost its members. */
+    /** Replicas that an earlier recovery has left out are set aside, and elect nobody. Nor does an only voter that may have lost its members. */
     private boolean canElect(ReplicaStatus best) {
         int shard = best.shard();
         Members members = best.members();
@@ -267,8 +267,11 @@ final class RecoveryPlanner {
                         < 2;
     }
 
-    private static boolean isWaitingForOthers(ReplicaStatus onlyVoter) {
-        return !onlyVoter.trusted() && !onlyVoter.waitingFor().isEmpty();
+    private boolean isWaitingForOthers(ReplicaStatus onlyVoter) {
+        List<Integer> possible = PossibleVoters.of(onlyVoter.shard(), catalog, census.isLed(Catalog.SHARD));
+        return !onlyVoter.trusted()
+                && ((onlyVoter.blank() && !onlyVoter.waitingFor().isEmpty())
+                        || !possible.stream().allMatch(census::isUp));
     }
 
     private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {

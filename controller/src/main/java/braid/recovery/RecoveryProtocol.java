@@ -18,7 +18,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 to 347, 350 to 359, 410 and 411. */
+/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 to 347, 350 to 359, 410, 411 and 1020. */
 public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Brings a node what the catalog has gained after an edition. */
     @Tag(345)
@@ -35,6 +35,10 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(350)
     record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
+
+    /** Tells the catalog's survivor, which has restarted in the midst of its recovery, that the operator still gives these nodes up. */
+    @Tag(1020)
+    public record ResumeCatalog(List<Integer> silent) implements Request<Done> {}
 
     @Tag(351)
     record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}

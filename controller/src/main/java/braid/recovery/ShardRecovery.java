@@ -33,6 +33,7 @@ import braid.protocol.AdminProtocol.SilentNode;
 import braid.protocol.AdminProtocol.SilentNodes;
 import braid.recovery.RecoveryProtocol.Outcome;
 import braid.recovery.RecoveryProtocol.RecordRecoveries;
+import braid.recovery.RecoveryProtocol.ResumeCatalog;
 import braid.recovery.RecoveryProtocol.TakeOverCatalog;
 import braid.recovery.RecoveryProtocol.TakenOver;
 import braid.shard.Shards;
@@ -122,6 +123,12 @@ public final class ShardRecovery {
     /** Leaves out the shards that have come back by themselves. */
     private CompletableFuture<Recoveries> carryOut(List<Recovered> plan, Census census) {
         PlanCheck check = new PlanCheck(catalog, census);
+        Recovered interrupted = check.interrupted(plan).orElse(null);
+        if (interrupted != null) {
+            return context.peers()
+                    .call(interrupted.survivor(), new ResumeCatalog(interrupted.silent()))
+                    .thenCompose(told -> CompletableFuture.failedFuture(unsaved(List.of(interrupted))));
+        }
         List<Recovered> due = check.due(plan);
         return takeOverCatalog(due)
                 .thenCompose(led -> patiently(() -> record(due)))
@@ -206,7 +213,7 @@ public final class ShardRecovery {
     private static BraidException unsaved(List<Recovered> steps) {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
-                "The recovery of %s has begun, and ends by itself once node %d is up and has saved it."
+                "The recovery of %s has begun, and ends once node %d is up and has saved it. If that node has restarted, repeat the command."
                         .formatted(
                                 Words.shards(
                                         steps.stream().map(Recovered::shard).toList()),

@@ -37,22 +37,21 @@ class LeftOutCatalogTest {
     }
 
     @Test
-    void andThoughTheirOwnRecoveryHadTheSameSafePoint() {
+    void aSettingThatOnlyTheyHaveStopsThemThoughTheirOwnRecoveryHadTheSameSafePoint() {
         cluster = TestCluster.of(3);
         cluster.runFor(5_000);
         cluster.kill(0, 1, 2);
         start(2);
         recover(2, ForcedRecovery::ofAll);
         long safePoint = firstSafePointOn(2);
+        raiseRetention(2);
+        cluster.runFor(1_000);
         cluster.kill(2);
         start(1);
         recover(1, ForcedRecovery::ofAll);
         assertThat(firstSafePointOn(1)).isEqualTo(safePoint);
         start(0);
         cluster.kill(0, 1);
-        start(2);
-        raiseRetention(2);
-        cluster.kill(2);
         start(0, 1);
         // Stamps that are a day ahead rise only with changes, and the next safe point must pass the setting.
         Admin winners = cluster.connect(1).admin();

@@ -179,12 +179,15 @@ class NewerFolderTest {
         }
 
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+        if (beforeTheRestoredOne) {
+            cluster.await(ForcedRecovery.ofAll(admin)); // It has restarted as the only voter.
+        }
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void alsoIfTheRestoredOneWasKilledBeforeItsCopyOfTheCatalogHadTheRecord(int writes) {
+    void aRestoredNodeThatWasKilledBeforeItsCopyOfTheCatalogHadTheRecordOutlastsNewerFounders(int writes) {
         changeCatalog();
         cluster.kill(0, 1, 2, 3);
         cluster.host(0).disk().copyIn(backup.get(0));
@@ -211,6 +214,13 @@ class NewerFolderTest {
         cluster.host(0).disk().setStalled(false);
         cluster.runFor(10_000);
 
+        // It has restarted as the only voter, so its log may have to wait with the record.
+        assertThat(cluster.refusals).doesNotContainKey("db0");
+        cluster.kill(1, 2);
+        cluster.runFor(10_000);
+        var again = cluster.connect(0).admin();
+        cluster.await(ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> ForcedRecovery.ofAll(again)));
+        start(1, 2);
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
     }

@@ -35,10 +35,12 @@ final class GivenUpNodesTest extends Story {
         List<SimNode> givenUp = List.of(node(0), node(1));
         givenUp.forEach(node -> node.host.kill());
         node(2).restart();
+        pass(5);
+        var admin = cluster.client(cluster.newHost("operator2")).admin();
+        world.await(ForcedRecovery.ofAll(admin)); // It has restarted as the only voter.
         cluster.addNode();
         cluster.addNode();
         pass(5);
-        var admin = cluster.client(cluster.newHost("operator2")).admin();
         givenUp.forEach(node -> world.await(admin.drain(node.id())));
         pass(60);
         assertThat(world.await(admin.status()).shards())

@@ -37,6 +37,8 @@ class OnlyVotersRetentionTest extends Story {
         }
         cluster.addNode();
         cluster.addNode();
+        node(0).listFounders(3);
+        node(0).restart();
 
         pass(25);
         assertThat(cluster.votersOf(0)).hasSize(1);

@@ -91,7 +91,7 @@ final class RestartTimesTest extends Story {
     }
 
     @Test
-    void itTrimsNothingFreshThoughThatClockIsAYearAhead() {
+    void anOnlyVoterTrimsNothingFreshThoughItsClockIsAYearAhead() {
         start(3, 2, 20, 1);
         putMany("before");
         pass(1);
@@ -137,10 +137,17 @@ final class RestartTimesTest extends Story {
         node(2).setClockOffset(clockOffset);
         node(2).restart();
         node(0).restart();
-        await(hasAsked::get);
+        node(1).restart();
+        await(() -> hasAsked.get() && !waitsForAnotherNode(node(2)));
         node(0).host.crash();
+        node(1).host.crash();
         pass(5);
         return back;
+    }
+
+    /** An only voter that restarts stands only once the others have answered its survey. */
+    private static boolean waitsForAnotherNode(SimNode node) {
+        return node.node().shards().replicas().statuses().stream().anyMatch(replica -> !replica.trusted());
     }
 
     private Instant stopAllForAMinute() {
