@@ -44,6 +44,9 @@ public final class Anchor {
     /** Makes the next start count as one from a copy, since a disk can go back in a way that leaves no trace. */
     private static final String RESTORED = "restored";
 
+    /** An operator's word that the folder is its node's latest, which holds for one start. */
+    private static final String LATEST = "latest";
+
     private static final long RENEWAL_MICROS = 10_000_000;
 
     private final Host host;
@@ -101,6 +104,22 @@ public final class Anchor {
         if (!replace(disk, record == null ? 1 : record[0] + 1, true)) {
             throw noRoom();
         }
+        try {
+            disk.create(LATEST).close();
+            disk.syncFolder();
+        } catch (Disk.FullException full) {
+            throw noRoom();
+        }
+    }
+
+    /** Returns whether a move has been accepted since the last start, and forgets that. Blocks. */
+    public static boolean takeWordThatItIsLatest(Disk disk) throws IOException {
+        if (!disk.list(LATEST).contains(LATEST)) {
+            return false;
+        }
+        disk.delete(LATEST);
+        disk.syncFolder();
+        return true;
     }
 
     /** The newest journal files would be replayed, whatever lies beside them. A crash leaves only the next empty file. */

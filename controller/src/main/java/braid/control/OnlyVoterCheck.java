@@ -14,13 +14,16 @@ import braid.recovery.PossibleVoters;
 import braid.recovery.RecoveryProtocol.ResumeCatalog;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Anchor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
  * Holds the logs that start with this node as their only voter. The whole folder may be from before they grew, which nothing in it
- * shows. So each waits for every node that may have become a voter since, however long that takes, or for a forced recovery.
+ * shows. So each waits for every node that may have become a voter since, however long that takes, or for an operator.
  */
 final class OnlyVoterCheck {
     private static final long ROUND_MICROS = 250_000;
@@ -31,6 +34,8 @@ final class OnlyVoterCheck {
     private final Founders founders;
     private final NewestCensus survey;
 
+    private final boolean isSaidToBeLatest;
+
     /** The nodes that a forced recovery of the catalog gives up, if its command has lasted through this node's restart. */
     private List<Integer> givenUp = List.of();
 
@@ -40,6 +45,11 @@ final class OnlyVoterCheck {
         this.catalog = catalog;
         this.founders = founders;
         this.survey = survey;
+        try {
+            this.isSaidToBeLatest = Anchor.takeWordThatItIsLatest(context.host().disk());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Must run in the turn of the loop that opened the replicas. */
@@ -86,7 +96,8 @@ final class OnlyVoterCheck {
             replicas.markOutgrown(shard);
         }
         Stream<Integer> silent = PossibleVoters.of(shard, catalog, catalog.hasBeenCurrent()).stream()
-                .filter(node -> !census.isUp(node) && !(shard == Catalog.SHARD && givenUp.contains(node)));
+                .filter(node -> !census.isUp(node) && !isSaidToBeLatest)
+                .filter(node -> shard != Catalog.SHARD || !givenUp.contains(node));
         Stream<Integer> ahead = census.reports().stream().map(Report::node).filter(node -> {
             ReplicaStatus other = census.replica(node, shard);
             return other != null && other.endsAfter(own);

@@ -8,6 +8,7 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
 import braid.model.View;
+import braid.shard.Anchor;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -164,6 +165,20 @@ class GrowthTest extends Story {
         save("alone again");
         cluster.nodes.forEach(SimNode::startIfDown);
         assertNothingIsLost(2 * recoveries);
+    }
+
+    @Test
+    void anOperatorsWordThatTheFolderIsTheLatestLetsASurvivorGoOnAloneForOneStart() throws IOException {
+        int recoveries = surviveAlone();
+        node(0).host.kill();
+        node(0).host.restart();
+        Anchor.acceptMove(disk());
+
+        node(0).restart();
+        save("alone again");
+
+        assertTakesNoWriteAlone();
+        assertNothingIsLost(recoveries);
     }
 
     @Test
