@@ -60,7 +60,8 @@ final class NodeCommand {
             name = "accept-move",
             description = {
                 "Before a node starts from a copy of its data folder, say that the copy is no backup.",
-                "Do so only if no node of the cluster has run since the copy. Clients would not be told what they lost."
+                "Do so only if no node of the cluster has run since the copy. Clients would not be told what they lost.",
+                "It also lets a node that is its shards' only voter go on without the others, for one start."
             },
             footer = "  braid node accept-move /var/lib/braid")
     static final class AcceptMove extends BraidCommand {
