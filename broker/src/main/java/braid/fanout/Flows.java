@@ -75,7 +75,8 @@ final class Flows {
         this.context = context;
         this.sources = sources;
         this.dispatcher = new PageDispatcher(context);
-        this.judge = new LossJudge(context.catalog(), context.leaders(), context.counters().rollbackSigns()::add);
+        this.judge = new LossJudge(
+                context.catalog(), context.leaders(), context.counters().rollbackSigns()::add);
         context.loop().every(SWEEP_MICROS, this::sweep);
         context.counters().add("flows", all::size);
         context.counters()

@@ -39,7 +39,8 @@ final class OnlyVoterCheck {
     /** The nodes that a forced recovery of the catalog gives up, if its command has lasted through this node's restart. */
     private List<Integer> givenUp = List.of();
 
-    OnlyVoterCheck(NodeContext context, Replicas replicas, CatalogCopy catalog, Founders founders, NewestCensus survey) {
+    OnlyVoterCheck(
+            NodeContext context, Replicas replicas, CatalogCopy catalog, Founders founders, NewestCensus survey) {
         this.context = context;
         this.replicas = replicas;
         this.catalog = catalog;

@@ -170,7 +170,9 @@ final class Probe {
                 List.of(),
                 context.counters().tenants().heaviest(),
                 context.counters().droppedProducers().anyInTheLastHour(),
-                context.counters().rollbackSigns().isUnexplained(catalog.recoveries().size()));
+                context.counters()
+                        .rollbackSigns()
+                        .isUnexplained(catalog.recoveries().size()));
     }
 
     private boolean isCalm() {

@@ -142,7 +142,10 @@ public final class TestCluster {
     public void growToThree() {
         IntStream.of(1, 2).forEach(this::start);
         kill(0);
-        start(config(0, address(0), IntStream.range(0, 3).mapToObj(TestCluster::address).toList()));
+        start(config(
+                0,
+                address(0),
+                IntStream.range(0, 3).mapToObj(TestCluster::address).toList()));
     }
 
     public void kill(int... which) {

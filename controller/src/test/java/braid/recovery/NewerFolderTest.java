@@ -219,7 +219,8 @@ class NewerFolderTest {
         cluster.kill(1, 2);
         cluster.runFor(10_000);
         var again = cluster.connect(0).admin();
-        cluster.await(ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> ForcedRecovery.ofAll(again)));
+        cluster.await(
+                ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> ForcedRecovery.ofAll(again)));
         start(1, 2);
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);

@@ -66,10 +66,12 @@ final class ClusterFolder {
 
     /** Writes the files of more nodes, and returns those. */
     List<LocalNode> add(int count, IntFunction<Map<String, String>> settings) throws IOException {
-        List<LocalNode> added = create(count, firstPort(), node(0).configuration().require(Settings.SIZE), settings);
+        List<LocalNode> added =
+                create(count, firstPort(), node(0).configuration().require(Settings.SIZE), settings);
         if (hasOneFounder()) {
             for (LocalNode node : nodes) {
-                Map<String, String> own = new LinkedHashMap<>(node.configuration().text());
+                Map<String, String> own =
+                        new LinkedHashMap<>(node.configuration().text());
                 own.put(Settings.FOUNDERS.name(), Ports.addressesOf(Settings.foundersOf(nodes.size()), firstPort()));
                 node.configure(own);
             }

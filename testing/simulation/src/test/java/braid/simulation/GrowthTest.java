@@ -116,7 +116,8 @@ class GrowthTest extends Story {
         beginAlone();
         cluster.addNode();
         restartWithFounders(2);
-        world.runUntil(() -> node(0).isRunning() && catalog().replicasOf(Catalog.SHARD).size() == 2);
+        world.runUntil(
+                () -> node(0).isRunning() && catalog().replicasOf(Catalog.SHARD).size() == 2);
         node(1).host.crash();
         pass(1);
 

@@ -73,7 +73,8 @@ final class RollbackAlarmTest extends Story {
 
     private Cursor writeAndRead() {
         world.await(client().writer().put("orders", "key", "lost"));
-        List<Change> changes = read(ReadOptions.feed("orders").from(Start.earliest()).untilNow());
+        List<Change> changes =
+                read(ReadOptions.feed("orders").from(Start.earliest()).untilNow());
         return changes.get(changes.size() - 1).cursor();
     }
 
