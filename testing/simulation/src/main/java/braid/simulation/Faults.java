@@ -48,6 +48,7 @@ final class Faults {
         CLOCK_STEP,
         BAD_TIME_SOURCE,
         SWINGING_CLOCKS,
+        CLOCKS_BACK_IN_AN_OUTAGE,
         STALLED_DISK,
         FULL_DISK,
         FAILED_SYNC,
@@ -158,6 +159,7 @@ final class Faults {
         SimNode node = victim(kind);
         long micros = random.nextLong(1, 1L << random.nextInt(longestLog2 - 5, longestLog2));
         micros += kind == Kind.STRANDED_FRONTEND ? random.nextLong(1_000_000, LONGEST_STRANDING_MICROS) : 0;
+        micros += kind == Kind.CLOCKS_BACK_IN_AN_OUTAGE ? random.nextLong(LONGEST_STRANDING_MICROS) : 0;
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
         count++;
         takeBackups();
@@ -279,6 +281,7 @@ final class Faults {
             case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
             case BAD_TIME_SOURCE -> misleadClocks();
             case SWINGING_CLOCKS -> swingClocks();
+            case CLOCKS_BACK_IN_AN_OUTAGE -> setClocksBackInAnOutage();
             case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
             case FULL_DISK -> until(() -> disk.fill(random.nextInt(1, 4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
@@ -377,6 +380,15 @@ final class Faults {
             swinging[0] = false;
             cluster.nodes.forEach(node -> setClock(node, Duration.ZERO));
         };
+    }
+
+    /** Cuts off the replicas of a shard or of the catalog, and then sets all clocks back for good. */
+    private Runnable setClocksBackInAnOutage() {
+        List<SimNode> absent = cluster.replicasOf(random.nextBoolean() ? Catalog.SHARD : cluster.plan.shards() - 1);
+        absent.forEach(node -> network.isolate(node.host.name()));
+        Duration offset = Duration.ofMillis(-random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
+        cluster.nodes.forEach(node -> setClock(node, offset));
+        return () -> absent.forEach(node -> network.heal(node.host.name()));
     }
 
     private void setClock(SimNode node, Duration offset) {

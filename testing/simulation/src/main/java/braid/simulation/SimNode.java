@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,10 @@ final class SimNode {
 
     private final World world;
     private final Consumer<Node> onStarted;
+    /** By the world's time, what the clock showed just before it was set. */
+    private final SortedMap<Long, Long> clockBeforeSteps = new TreeMap<>();
+
     private @Nullable Node node;
-    private long highestClockMillis;
 
     private boolean keptDown;
 
@@ -166,14 +170,19 @@ final class SimNode {
     }
 
     void setClockOffset(Duration offset) {
-        highestClockMillis = highestClockMillis();
-
+        clockBeforeSteps.merge(world.nowMicros(), host.loop().wallMicros() / 1000, Math::max);
         host.setClockOffset(offset);
     }
 
     /** Returns the latest time that this node's clock has ever shown. */
     long highestClockMillis() {
-        return Math.max(highestClockMillis, host.loop().wallMicros() / 1000);
+        return highestClockMillisSince(Long.MIN_VALUE);
+    }
+
+    /** Returns the latest time that it has shown since a moment of the world. */
+    long highestClockMillisSince(long micros) {
+        return clockBeforeSteps.tailMap(micros).values().stream()
+                .reduce(host.loop().wallMicros() / 1000, Math::max);
     }
 
     /** Lists so many founders in the node's file, as an operator does once a cluster has grown. */

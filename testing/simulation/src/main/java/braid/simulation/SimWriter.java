@@ -38,6 +38,7 @@ final class SimWriter {
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
     Write write(Table table, String key, @Nullable String filler) {
         Write write = cluster.send(host.name(), table, key, filler);
+        long sentAtMicros = cluster.world.nowMicros();
         unanswered++;
         Futures.whenDone(
                 host.loop(),
@@ -46,6 +47,7 @@ final class SimWriter {
                     unanswered--;
                     cluster.history.acknowledged(write, saved.partition(), saved.sequence(), saved.stamp());
                     checkTime(write, saved.stamp(), saved.time().toEpochMilli());
+                    cluster.times.requireTimely(write, saved.time().toEpochMilli(), sentAtMicros);
                 },
                 refusal -> {
                     unanswered--;

@@ -22,6 +22,9 @@ final class Times {
 
     private static final long DOUBT_MICROS = 5_000_000;
 
+    /** Times stand still after a step back of under 10 s, and a stamp may be at the end of its tick. */
+    private static final long MOST_AHEAD_MILLIS = 11_000;
+
     private final List<SimNode> nodes;
     private final Map<Saving, Long> shown = new LinkedHashMap<>();
     private final Map<Write, Long> inReceipts = new HashMap<>();
@@ -53,6 +56,15 @@ final class Times {
     void onReceipt(Write write, long stamp, long millis) {
         onShown(write, stamp, millis);
         inReceipts.put(write, millis);
+    }
+
+    /** However far the clocks have gone back, and whatever is down, times follow them within moments. */
+    void requireTimely(Write write, long millis, long sentAtMicros) {
+        long latest = nodes.stream()
+                .mapToLong(node -> node.highestClockMillisSince(sentAtMicros - DOUBT_MICROS))
+                .max()
+                .orElseThrow();
+        check(millis <= latest + MOST_AHEAD_MILLIS, "A change is dated ahead of every clock", write, millis - latest);
     }
 
     void onKafkaRecord(Write write, long timestamp) {
