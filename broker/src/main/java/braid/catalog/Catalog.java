@@ -252,9 +252,22 @@ public interface Catalog {
         return adopted == null ? null : adopted.settings();
     }
 
+    /**
+     * Returns the shifts that this node has heard of. They give the lead of new stamps, and date what belongs to no one
+     * shard, such as a cursor. Only its own shard dates a change.
+     */
     Dates dates();
 
-    /** Takes the shifts of dates that came with a change, which may be ahead of this copy. */
+    /** Returns the dates that releases up to 0.6.1 have decided for all shards. */
+    Dates inheritedDates();
+
+    /** Returns whether this node has heard of a shift that the catalog has yet to tell the others. */
+    default boolean hasUnspreadShifts() {
+        Dates spread = get(Schema.DATES, Schema.HEARD);
+        return dates().leadMillis() > (spread == null ? inheritedDates() : spread).leadMillis();
+    }
+
+    /** Takes shifts of which this copy may not know. */
     void hearOf(List<Dates.Shift> shifts);
 
     /** Returns the retention by time, which is endless while the cluster has no {@link #settings()}. */

@@ -327,6 +327,11 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
+    public Dates inheritedDates() {
+        return dates.inherited();
+    }
+
+    @Override
     public void hearOf(List<Dates.Shift> shifts) {
         dates.hearOf(shifts);
     }
@@ -513,7 +518,7 @@ public final class CatalogCopy implements Catalog {
             version = Math.max(version, fact.stamp());
         }
         news.forEach(this::index);
-        dates.onCopyChanged(Objects.requireNonNullElse(get(Schema.DATES, ""), Dates.NONE), epoch());
+        dates.onCopyChanged(this);
     }
 
     /** A running cluster's new name comes with the catalog, and goes again if a recovery of the catalog loses it. */

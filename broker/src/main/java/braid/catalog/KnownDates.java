@@ -1,43 +1,35 @@
 package braid.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import braid.model.Dates;
 import braid.model.Dates.Shift;
-import java.util.Comparator;
+import braid.model.Stamps;
 import java.util.List;
 
-/**
- * The dates that a node goes by: those of its copy of the catalog, or later ones that came with a change. So it dates every
- * change that it has rightly, also while the catalog is out of reach.
- */
+/** The shifts that a node has heard of, from the catalog or from any shard. Its lead never falls. */
 final class KnownDates {
-    private static final Comparator<List<Shift>> BY_AGE =
-            Comparator.comparingLong(KnownDates::epochOf).thenComparingInt(List::size);
-
     private volatile Dates dates = Dates.NONE;
-    private long copyEpoch;
+    private Dates inherited = Dates.NONE;
 
     Dates get() {
         return dates;
     }
 
-    void onCopyChanged(Dates recorded, long epoch) {
-        List<Shift> known = dates.shifts();
-        copyEpoch = epoch;
-        dates = newer(recorded, known);
+    Dates inherited() {
+        return inherited;
+    }
+
+    /** The catalog's shifts come first, so that all nodes end with the same. */
+    void onCopyChanged(Catalog copy) {
+        inherited = requireNonNullElse(copy.get(Schema.DATES, ""), Dates.NONE);
+        dates = requireNonNullElse(copy.get(Schema.DATES, Schema.HEARD), inherited)
+                .following(dates.shifts(), Stamps.NONE);
     }
 
     void hearOf(List<Shift> shifts) {
         if (!shifts.isEmpty()) {
-            dates = newer(dates, shifts);
+            dates = dates.following(shifts, Stamps.NONE).forgettingThrough(Long.MAX_VALUE);
         }
-    }
-
-    /** If a recovered catalog lacks a shift from before its recovery, that is of a history which was given up. */
-    private Dates newer(Dates own, List<Shift> heard) {
-        return epochOf(heard) >= copyEpoch && BY_AGE.compare(heard, own.shifts()) > 0 ? new Dates(heard) : own;
-    }
-
-    private static long epochOf(List<Shift> shifts) {
-        return shifts.isEmpty() ? 0 : shifts.get(shifts.size() - 1).epoch();
     }
 }

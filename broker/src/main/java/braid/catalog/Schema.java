@@ -30,8 +30,10 @@ public final class Schema {
     /** There is one, named by the empty string, once an operator has accepted new groups after a loss. */
     public static final Kind<GroupsAccepted> GROUPS_ACCEPTED = new Kind<>("accepted/", GroupsAccepted.class);
 
-    /** There is one, named by the empty string, once all clocks have gone back. */
+    /** The one named {@link #HEARD} spreads the shards' shifts. Releases up to 0.6.1 decided theirs under the empty string. */
     public static final Kind<Dates> DATES = new Kind<>("dates/", Dates.class);
+
+    public static final String HEARD = "heard";
 
     /** By hash. */
     public static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);

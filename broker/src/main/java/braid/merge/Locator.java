@@ -19,6 +19,7 @@ import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
+import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.FindSizeTrim;
@@ -93,18 +94,25 @@ public final class Locator {
             case TIME, AGE ->
                 context.clock()
                         .compare()
-                        .thenCompose(now -> byTime(request, now, () -> latest(feed, views, shards, request)));
+                        .thenCompose(now -> byTime(request, shards, now, () -> latest(feed, views, shards, request)));
         };
     }
 
-    /** A leader whose clock is behind goes on stamping before a time that has passed. So such a start goes no further than the end. */
+    /** Takes the first stamp that has the time in any of the shards. */
     private CompletableFuture<Located> byTime(
-            Locate request, long nowMillis, Supplier<CompletableFuture<Located>> end) {
+            Locate request, BitSet shards, long nowMillis, Supplier<CompletableFuture<Located>> end) {
         Arguments.require(request.millis() >= 0, "A time or an age cannot be negative.");
         long millis = request.edge() == Edge.AGE ? Math.max(0, nowMillis - request.millis()) : request.millis();
-        long first =
-                context.catalog().dates().firstStampAt(millis, context.clock().latestMillis());
-        Located dated = new Located(Math.max(Stamps.NONE, first - 1), 0);
+        return ShardDates.of(context, shards.stream().boxed().toList()).thenCompose(byShard -> {
+            long first = ShardDates.least(
+                    byShard, dates -> dates.firstStampAt(millis, context.clock().latestMillis()));
+            return noLaterThanTheEnd(new Located(Math.max(Stamps.NONE, first - 1), 0), millis, nowMillis, end);
+        });
+    }
+
+    /** A leader whose clock is behind goes on stamping before a time that has passed. So such a start goes no further than the end. */
+    private CompletableFuture<Located> noLaterThanTheEnd(
+            Located dated, long millis, long nowMillis, Supplier<CompletableFuture<Located>> end) {
         boolean isFuture = millis > nowMillis;
         if (dated.stamp() == Stamps.NONE || (isFuture && !context.clock().mayHaveReached(millis))) {
             return completedFuture(dated);

@@ -102,7 +102,7 @@ public final class Merger implements PageSource {
     private long lastPageAt = Long.MIN_VALUE / 2;
     private boolean scheduled;
     private boolean resting;
-    private boolean hasDateNotes;
+    private boolean hasShifts;
     private boolean closed;
 
     Merger(Mergers mergers, Feed feed, View view, Position after, long earliestAt, Sink sink) {
@@ -196,7 +196,7 @@ public final class Merger implements PageSource {
     }
 
     void onNews(News news) {
-        hasDateNotes |= news.dates() != null;
+        hasShifts |= !news.shifts().isEmpty();
         boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
         if (busy && claimMore(subscriptions.size())) {
             subscriptions.forEach(subscription -> subscription.widenTo(grant.window(subscriptions.size())));
@@ -403,8 +403,9 @@ public final class Merger implements PageSource {
                 : last > position.completeStamp() ? Position.endOf(last) : position;
         Position from = position;
         Lineage ofPage = from.equals(to) ? lineage : lineage.withEpoch(epochAt(to.stamp()));
-        ChangeDates dates =
-                pieces.isEmpty() ? ChangeDates.NONE : datesFrom(pieces.get(0).stamp());
+        ChangeDates dates = pieces.isEmpty() || !hasShifts
+                ? ChangeDates.NONE
+                : datesOf(pieces.get(0).stamp(), to.stamp());
         if (bytesToCompress < limit / LARGE_PAGE_DIVISOR) {
             emit(Page.of(from, to, ofPage, pieces).datedBy(dates));
             return;
@@ -420,17 +421,14 @@ public final class Merger implements PageSource {
                 context.loop()::fail);
     }
 
-    private ChangeDates datesFrom(long stamp) {
-        List<Dates.Shift> shifts = context.catalog().dates().shifts();
-        if (!hasDateNotes && shifts.isEmpty()) {
-            return ChangeDates.NONE;
-        }
-        List<ChangeDates.OfShard> exceptions = new ArrayList<>();
-        for (ShardSubscription subscription : subscriptions) {
-            subscription.exceptionsTo(context.catalog()).forEach(exceptions::add);
-        }
-        exceptions.removeIf(own -> own.through() < stamp);
-        return new ChangeDates(shifts, exceptions);
+    private ChangeDates datesOf(long first, long last) {
+        List<Dates.Shift> usual = subscriptions.get(0).datesOf(first, last).shifts();
+        return new ChangeDates(
+                usual,
+                subscriptions.stream()
+                        .map(subscription -> subscription.datesOf(first, last))
+                        .filter(own -> !own.shifts().equals(usual))
+                        .toList());
     }
 
     private void onPacked(int begunIn, Page page) {

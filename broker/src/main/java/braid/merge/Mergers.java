@@ -43,9 +43,7 @@ public final class Mergers {
                         News.class,
                         (link, news) ->
                                 incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> {
-                                    if (news.dates() != null) {
-                                        context.catalog().hearOf(news.dates().shifts());
-                                    }
+                                    context.catalog().hearOf(news.shifts());
                                     subscription.onNews(news);
                                 }));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));

@@ -1,8 +1,8 @@
 package braid.merge;
 
-import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ChangeDates;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Piece;
@@ -12,7 +12,6 @@ import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.Allow;
-import braid.shard.DateNote;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
@@ -20,7 +19,6 @@ import braid.shard.StepFunction;
 import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What one shard gives to a merger: its pieces, and how far they are complete. */
 final class ShardSubscription extends IncomingSubscription {
@@ -35,7 +33,7 @@ final class ShardSubscription extends IncomingSubscription {
     private int heldBack;
 
     private long allowed = Stamps.NONE;
-    private @Nullable DateNote dates;
+    private List<Dates.Shift> shifts = List.of();
 
     /**
      * Makes a shard subscription for a watch like {@code interest}, whose credit is the most that the shard
@@ -62,9 +60,9 @@ final class ShardSubscription extends IncomingSubscription {
         return epochs;
     }
 
-    /** Returns where the changes that have come are not dated as a catalog would have it. */
-    List<ChangeDates.OfShard> exceptionsTo(Catalog catalog) {
-        return dates == null ? List.of() : dates.exceptionsTo(catalog, interest.shard());
+    /** Returns the shifts that date those of the changes that have come whose stamps are in a range. */
+    ChangeDates.OfShard datesOf(long first, long last) {
+        return new ChangeDates.OfShard(interest.shard(), last, Dates.between(shifts, first - 1, last));
     }
 
     /** Returns the stamp of the last piece that waits here or in the shard, or {@link Stamps#NONE}. */
@@ -127,7 +125,7 @@ final class ShardSubscription extends IncomingSubscription {
             news.epochs().forEach(epochs::add);
         }
         answered = true;
-        dates = news.dates() == null ? dates : news.dates();
+        shifts = news.shifts().isEmpty() ? shifts : news.shifts();
         pieces.addAll(news.pieces());
         if (news.through() > through()) {
             position = Position.endOf(news.through());

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Dates;
 import braid.model.Piece;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
@@ -43,6 +44,10 @@ public sealed interface Command {
      */
     @Tag(5)
     record MoveStart(long throughStamp, boolean mayLower) implements Command {}
+
+    /** Replaces the shard's dates. It changes the time of no change before it. */
+    @Tag(7)
+    record Redate(Dates dates) implements Command {}
 
     /**
      * Writers' changes, sorted and compressed by the leader, which has dropped the repeats.

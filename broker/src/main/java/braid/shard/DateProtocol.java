@@ -2,42 +2,37 @@ package braid.shard;
 
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.Done;
-import braid.model.Dates.Span;
+import braid.link.Request;
+import braid.model.Dates;
+import braid.model.Dates.Shift;
 import braid.peer.ToShard;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What the leaders of the catalog and of the shards say to each other when all clocks have gone back. Tags 420 to 429. */
+/** How nodes find out that all clocks have gone back, and what that means for each shard. Tags 1060 to 1079. */
 public final class DateProtocol implements Vocabulary.Protocol {
-    /** Tells the catalog's leader of a stamp that is far ahead of the sender's clock. */
-    @Tag(420)
-    public record Redate(long stamp) implements ToShard<Done> {
+    @Tag(1060)
+    public record ReadTimes() implements Request<NodeTimes> {}
+
+    /** A node's clock, the highest stamp in its shards, and the shifts that it has heard of. */
+    @Tag(1061)
+    public record NodeTimes(long wallMicros, long highestStamp, List<Shift> shifts) implements Message {}
+
+    /** Has the catalog tell all nodes of some shifts. */
+    @Tag(1062)
+    public record SpreadShifts(List<Shift> shifts) implements ToShard<Done> {
         @Override
         public int shard() {
             return Catalog.SHARD;
         }
     }
 
-    /** Is answered once the shard is sure to keep its stamps below this one until it knows the outcome. */
-    @Tag(421)
-    public record SetCeiling(int shard, long stamp) implements ToShard<Done> {}
+    /** Asks for a shard's dates, once it has taken the shifts that the asker has heard of. */
+    @Tag(1063)
+    public record ReadDates(int shard, List<Shift> shifts) implements ToShard<DatesRead> {}
 
-    /** Is answered once every shift that had begun before is in the catalog, or never will be. */
-    @Tag(422)
-    public record AwaitOutcome() implements ToShard<Done> {
-        @Override
-        public int shard() {
-            return Catalog.SHARD;
-        }
-    }
-
-    /** Closes a stamp, and asks where the shard has no change. */
-    @Tag(423)
-    public record ReadGaps(int shard, long through) implements ToShard<Gaps> {}
-
-    /** They are in order. */
-    @Tag(424)
-    public record Gaps(List<Span> spans) implements Message {}
+    @Tag(1064)
+    public record DatesRead(Dates dates) implements Message {}
 }

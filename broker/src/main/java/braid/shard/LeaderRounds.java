@@ -27,7 +27,6 @@ final class LeaderRounds {
 
     final WriteGate gate;
     final StampClock clock;
-    final DateCheck dateCheck;
 
     final NodeContext context;
     private final Gather gather;
@@ -41,7 +40,6 @@ final class LeaderRounds {
     LeaderRounds(NodeContext context) {
         this.context = context;
         this.clock = new StampClock(context);
-        this.dateCheck = new DateCheck(context);
         this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }

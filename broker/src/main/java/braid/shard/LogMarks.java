@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Dates;
 import braid.model.Dates.Span;
 import braid.model.Stamps;
 import braid.raft.TermStart;
@@ -7,7 +8,7 @@ import braid.shard.StepFunction.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a shard's log says about a cursor's {@link braid.model.Lineage}. Replicated state. */
+/** What a shard's log says about a cursor's {@link braid.model.Lineage}, and about times. Replicated state. */
 public final class LogMarks {
     /** The epoch of all entries before the first that names one. */
     private static final Step FIRST_EPOCH = new Step(Stamps.NONE - 1, 1);
@@ -26,7 +27,8 @@ public final class LogMarks {
             long coldStartUnsure,
             @Nullable Lapse lapse,
             List<Span> gaps,
-            @Nullable Restart restart) {}
+            @Nullable Restart restart,
+            @Nullable Dates dates) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
@@ -50,6 +52,7 @@ public final class LogMarks {
     private @Nullable Restore restore;
     private @Nullable Restart restart;
     private @Nullable Lapse lapse;
+    private @Nullable Dates dates;
 
     LogMarks(@Nullable Saved saved) {
         epochs = new StepFunction(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
@@ -60,6 +63,7 @@ public final class LogMarks {
         restart = saved == null ? null : saved.restart;
         lapse = saved == null ? null : saved.lapse;
         gaps = new ChangeGaps(saved == null ? List.of() : saved.gaps);
+        dates = saved == null ? null : saved.dates;
     }
 
     /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
@@ -102,6 +106,20 @@ public final class LogMarks {
         return lapse;
     }
 
+    /** Returns the dates that the log has, or null if it has no {@link Command.Redate}. */
+    @Nullable
+    Dates dates() {
+        return dates;
+    }
+
+    /** The gaps before a shift go with it, since newer ones would displace them. */
+    void onRedated(Dates next, long lastChange) {
+        long known = next.gaps().stream().mapToLong(Span::through).reduce(Stamps.NONE, Math::max);
+        dates = next.withGaps(gaps.through(lastChange, next.lastBoundary()).stream()
+                .filter(gap -> gap.through() > known)
+                .toList());
+    }
+
     void onTermStart(long lastStamp, TermStart start) {
         epochs.add(new Step(lastStamp, start.id()));
         if (start.cold()) {
@@ -139,6 +157,7 @@ public final class LogMarks {
                 coldStartUnsure,
                 lapse,
                 gaps.toCheckpoint(),
-                restart);
+                restart,
+                dates);
     }
 }

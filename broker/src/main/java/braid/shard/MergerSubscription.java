@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
@@ -45,7 +46,7 @@ final class MergerSubscription extends OutgoingSubscription {
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
 
-    private DateNote sentDates = DateNote.NONE;
+    private List<Dates.Shift> sentShifts = List.of();
     private boolean reading;
     private boolean answered;
     /** The stamp of the last entry that was held back. */
@@ -209,10 +210,12 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        // A replica that is behind the watch must not replace the newer note that another has sent.
-        DateNote dates = shard.closedStamp() < position.completeStamp() ? sentDates : shard.dateNote();
-        News news = new News(id(), through, pieces, epochs, heldBack, dates.equals(sentDates) ? null : dates);
-        sentDates = dates;
+        // A replica that is behind the watch must not replace the newer shifts that another has sent.
+        List<Dates.Shift> shifts = shard.closedStamp() < position.completeStamp()
+                ? sentShifts
+                : shard.dates().shifts();
+        News news = new News(id(), through, pieces, epochs, heldBack, shifts.equals(sentShifts) ? List.of() : shifts);
+        sentShifts = shifts;
         send(news, news.weight());
     }
 }

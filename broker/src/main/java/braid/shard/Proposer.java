@@ -5,6 +5,7 @@ import braid.catalog.OffsetBases;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.LogPoint;
@@ -51,6 +52,10 @@ final class Proposer {
     private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
 
     private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
+
+    /** The dates that are proposed and not applied. */
+    private @Nullable Dates proposedDates;
+
     private long pendingTerm;
     private CompletableFuture<Long> nextEntry = new CompletableFuture<>();
     private long gatheredBytes;
@@ -122,9 +127,6 @@ final class Proposer {
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
     CompletableFuture<Long> wantEntry(long stamp) {
-        if (stamp > shard.dateNote().closeLimit()) {
-            return CompletableFuture.failedFuture(belowCeiling());
-        }
         leading.flushSoon(this);
         entryWanted = true;
         lowestStamp = Math.max(lowestStamp, stamp);
@@ -182,12 +184,17 @@ final class Proposer {
             refuse(draft.writes);
             return;
         }
-        if (lowestStamp > shard.dateNote().closeLimit()) {
-            refuseEntry(belowCeiling());
-        }
+        logShifts();
         // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
         boolean onlyCloses = draft.writes.isEmpty() && lowestStamp > replica.lastStamp();
         long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, nextStampAt(draft.stamp));
+        BraidException misdated = draft.writes.isEmpty() ? null : leading.clock.objectionTo(stamp, shard);
+        if (misdated != null) {
+            // Another shard's stamp has come since the batches did. It is closed without them.
+            refuse(draft.writes, misdated);
+            leading.flushSoon(this);
+            return;
+        }
         for (Write write : draft.writes) {
             if (write.fresh) {
                 pending.put(write.batch.session(), write.batch.number());
@@ -198,7 +205,23 @@ final class Proposer {
         entryWanted = false;
     }
 
+    /** Puts the shifts that this node has heard of into the log, ahead of the first stamp that has their lead. */
+    private void logShifts() {
+        Dates heard = leading.context.catalog().dates();
+        if (heard.shifts().isEmpty() || shard.id() == Catalog.SHARD) {
+            return;
+        }
+        forgetEarlierTerms();
+        Dates logged = proposedDates != null ? proposedDates : shard.dates();
+        if (heard.leadMillis() > logged.leadMillis()) {
+            proposedDates = logged.following(heard.shifts(), shard.lastLoggedChange())
+                    .forgettingThrough(shard.logs().history().trimmedThrough());
+            var unused = proposeEntry(new Command.Redate(proposedDates));
+        }
+    }
+
     CompletableFuture<Long> propose(Command command) {
+        logShifts();
         return command instanceof Command.Append append ? proposeBatches(append) : proposeEntry(command);
     }
 
@@ -220,6 +243,7 @@ final class Proposer {
         if (pendingTerm != replica.term()) {
             pendingTerm = replica.term();
             pending.clear();
+            proposedDates = null;
         }
     }
 
@@ -238,6 +262,9 @@ final class Proposer {
 
     /** Answers those who wait for an entry, if this replica proposed it. The sequencer has just applied its block. */
     void onApplied(Entry entry, Sequencer sequencer, @Nullable BraidException refusal) {
+        if (proposedDates != null && shard.dates().leadMillis() >= proposedDates.leadMillis()) {
+            proposedDates = null;
+        }
         Proposal proposal = proposed.peek();
         if (proposal == null || proposal.index > entry.index()) {
             return;
@@ -334,20 +361,19 @@ final class Proposer {
         gathered.clear();
         gatheredBytes = 0;
         refuse(writes);
-        refuseEntry(leading.notLeader(replica.shard()));
-    }
-
-    private void refuseEntry(BraidException why) {
         CompletableFuture<Long> wanted = nextEntry;
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
         lowestStamp = Stamps.NONE;
-        wanted.completeExceptionally(why);
+        wanted.completeExceptionally(leading.notLeader(replica.shard()));
     }
 
     private void refuse(List<Write> writes) {
-        BraidException notLeader = leading.notLeader(replica.shard());
-        writes.forEach(write -> answer(write, Ack.refusing(write.batch, notLeader)));
+        refuse(writes, leading.notLeader(replica.shard()));
+    }
+
+    private void refuse(List<Write> writes, BraidException why) {
+        writes.forEach(write -> answer(write, Ack.refusing(write.batch, why)));
     }
 
     private void answer(Write write, Ack ack) {
@@ -359,7 +385,7 @@ final class Proposer {
     }
 
     private Ack dated(Ack ack) {
-        return ack.leading(shard.dateNote().leadAt(ack.stamp(), leading.context.catalog(), shard.id()));
+        return ack.leading(shard.dates().leadAt(ack.stamp()));
     }
 
     /** A frontend cannot work these out, since its node may not have heard of the shard's last recovery. */
@@ -390,14 +416,6 @@ final class Proposer {
     }
 
     private long nextStampAt(long clockStamp) {
-        return Math.max(
-                replica.lastStamp() + 1, Math.min(clockStamp, shard.dateNote().clockLimit()));
-    }
-
-    private BraidException belowCeiling() {
-        return new BraidException(
-                ErrorCode.UNAVAILABLE,
-                "The clocks have gone back, and shard " + shard.id() + " waits for the catalog's record of that.",
-                10);
+        return Math.max(replica.lastStamp() + 1, clockStamp);
     }
 }

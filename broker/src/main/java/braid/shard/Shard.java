@@ -9,6 +9,7 @@ import braid.host.HeapShare;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.partition.PartitionLogs;
@@ -21,6 +22,7 @@ import braid.replication.StateMachine;
 import braid.shard.Command.Append;
 import braid.shard.Command.Block;
 import braid.shard.Command.MoveStart;
+import braid.shard.Command.Redate;
 import braid.shard.Command.Seal;
 import braid.shard.Command.Trim;
 import braid.shard.Command.Update;
@@ -69,8 +71,9 @@ public final class Shard implements StateMachine {
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
-    private DateNote dateNote = DateNote.NONE;
     private EraStart eraStart = EraStart.NONE;
+    private Dates inherited = Dates.NONE;
+    private Dates inheritedFrom = Dates.NONE;
     private @Nullable Prepared prepared;
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
@@ -320,7 +323,9 @@ public final class Shard implements StateMachine {
         if (awaitsIntakes) {
             throw awaitingIntakes();
         }
-        BraidException undated = shards.leading.clock.obstacle(replica);
+        StampClock clock = shards.leading.clock;
+        BraidException undated = clock.obstacle(replica);
+        undated = undated != null ? undated : clock.objectionTo(replica.lastStamp(), this);
         if (undated != null) {
             throw undated;
         }
@@ -360,8 +365,22 @@ public final class Shard implements StateMachine {
         return eraStart;
     }
 
-    DateNote dateNote() {
-        return dateNote;
+    /** Returns what gives this shard's changes their times. */
+    @SuppressWarnings("ReferenceEquality") // Each change of the catalog makes a new one.
+    public Dates dates() {
+        Dates logged = marks.dates();
+        if (logged != null) {
+            return logged;
+        }
+        if (inheritedFrom != context.catalog().inheritedDates()) {
+            inheritDates();
+        }
+        return inherited;
+    }
+
+    /** Returns whether this node has heard of a shift that the shard has yet to apply. */
+    boolean lacksAShift() {
+        return context.catalog().dates().leadMillis() > dates().leadMillis();
     }
 
     ProducerStates sessions() {
@@ -405,7 +424,7 @@ public final class Shard implements StateMachine {
             }
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
-                long tickStart = context.catalog().dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
+                long tickStart = dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
                 shards.historyRate.onLiveWait(context.beat().micros() - tickStart);
             }
         } else if (command instanceof Update update) {
@@ -415,6 +434,10 @@ public final class Shard implements StateMachine {
             marks.onTrimmed(trim);
         } else if (command instanceof MoveStart move) {
             marks.onStartMoved(entry.stamp(), move);
+        } else if (command instanceof Redate redate) {
+            marks.onRedated(redate.dates(), logs.lastStamp());
+            context.catalog().hearOf(dates().shifts());
+            shards.tell(observer -> observer.onRedated(this));
         }
         boolean sealAsked = command instanceof Seal || command instanceof Trim;
         if (command != null) {
@@ -552,16 +575,17 @@ public final class Shard implements StateMachine {
         }
         List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
         if (changed.size() == 1 && changed.get(0).key().equals(DateNote.KEY)) {
-            readDateNote();
+            inheritDates();
         }
         watches.onRegistersChanged();
         shards.tell(observer -> observer.onRegisters(this, changed));
         return null;
     }
 
-    private void readDateNote() {
-        dateNote = DateNote.in(registers);
-        context.catalog().hearOf(dateNote.shifts());
+    private void inheritDates() {
+        inheritedFrom = context.catalog().inheritedDates();
+        inherited = DateNote.datesIn(registers, context.catalog());
+        context.catalog().hearOf(dates().shifts());
     }
 
     /**
@@ -630,8 +654,8 @@ public final class Shard implements StateMachine {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
         sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
-        readDateNote();
         marks = new LogMarks(saved.marks);
+        inheritDates();
         eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
         held = lacksRecord();
         closedStamp = checkpoint.stamp();

@@ -62,6 +62,9 @@ public final class Shards {
         /** An entry has changed registers, on a leader or a follower. */
         default void onRegisters(Shard shard, List<Registers.Register> changed) {}
 
+        /** An entry has given a shard other {@linkplain Shard#dates dates}. */
+        default void onRedated(Shard shard) {}
+
         /** A checkpoint from another node has replaced the shard's whole state. */
         default void onRestored(Shard shard) {}
     }
@@ -130,7 +133,7 @@ public final class Shards {
         replicas.watchDisk(diskSpace);
         context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
-        context.loop().every(HEARTBEAT_MICROS, () -> all().forEach(leading.dateCheck::check));
+        context.loop().every(HEARTBEAT_MICROS, () -> leading.clock.lookAt(all()));
         context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
         context.loop()
                 .every(
@@ -240,7 +243,6 @@ public final class Shards {
     void requireRoom(Shard shard, int bytes) {
         requireDiskSpace(shard, bytes);
         shard.requireRoom();
-        leading.dateCheck.requireDated(shard);
     }
 
     void tell(Consumer<Observer> event) {
@@ -307,6 +309,8 @@ public final class Shards {
                         CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
         LossJudge.serve(this, context.catalog());
+        ShardDates.serve(this, context.catalog());
+        ClockSurvey.serve(this, context);
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {

@@ -1,14 +1,34 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
+import braid.shard.DateProtocol.SpreadShifts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The time that this node's leaders put into stamps: that of its ticks, as far as the {@link braid.peer.ClockJudge} believes it. */
+/**
+ * The time that this node's leaders put into stamps: that of its ticks, as far as the {@link braid.peer.ClockJudge} believes it.
+ * If stamps are far ahead of it, it has a {@link ClockSurvey} find out whether all clocks have gone back.
+ */
 final class StampClock {
+    private static final long ASK_AGAIN_MICROS = 1_000_000;
+    private static final long FORGET_MICROS = 10_000_000;
+    private static final long PATIENCE_MICROS = 1_000_000;
+
     private final NodeContext context;
+
+    /** The node that last bore out stamps that were ahead of this clock, or none. */
+    private List<Integer> witness = List.of();
+
+    private long askedAt = Long.MIN_VALUE / 2;
+    private long aheadWhenAsked;
+    private long leadWhenAsked;
+    private long waitUntil = Long.MIN_VALUE;
 
     StampClock(NodeContext context) {
         this.context = context;
@@ -34,6 +54,60 @@ final class StampClock {
                 ErrorCode.UNAVAILABLE,
                 "Node " + context.self() + " has just started, and has yet to compare its clock with another's.",
                 10);
+    }
+
+    /**
+     * Returns why a change should not get a stamp just now, or null. If the stamp is far ahead of the clock, changes wait a
+     * moment for the survey, or they would be misdated. If only this clock is behind, they do so once.
+     */
+    @Nullable
+    BraidException objectionTo(long stamp, Shard led) {
+        long lead = context.catalog().dates().leadMillis();
+        long ahead = Stamps.toMillis(stamp) - lead - context.loop().wallMicros() / 1000;
+        if (ahead < ClockSurvey.LEAST_STEP_MILLIS) {
+            return null;
+        }
+        long now = context.loop().nowMicros();
+        boolean isNews = now - askedAt >= FORGET_MICROS
+                || lead != leadWhenAsked
+                || ahead - aheadWhenAsked >= ClockSurvey.LEAST_STEP_MILLIS;
+        if (isNews || now - askedAt >= ASK_AGAIN_MICROS) {
+            waitUntil = isNews ? now + PATIENCE_MICROS : waitUntil;
+            aheadWhenAsked = isNews ? ahead : Math.max(ahead, aheadWhenAsked);
+            leadWhenAsked = lead;
+            askedAt = now;
+            List<Integer> before = witness;
+            witness = List.of();
+            Futures.whenDone(
+                    context.loop(),
+                    new ClockSurvey(context, stamp, node -> witness = List.of(node)).run(led, before),
+                    done -> waitUntil = askedAt == now ? Long.MIN_VALUE : waitUntil,
+                    context.loop()::fail);
+        }
+        return now >= waitUntil
+                ? null
+                : new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "The clock of node " + context.self() + " has gone back, and is being checked.",
+                        10);
+    }
+
+    /** Keeps the dates of the shards that this node leads up to date while they are idle, and has the catalog spread them. */
+    void lookAt(List<Shard> shards) {
+        Catalog catalog = context.catalog();
+        List<Shard> led = shards.stream()
+                .filter(shard -> shard.id() != Catalog.SHARD && shard.replica().isLeader())
+                .toList();
+        for (Shard shard : led) {
+            objectionTo(shard.replica().lastStamp(), shard);
+            if (shard.lacksAShift()) {
+                var unused = shard.close(Stamps.NONE);
+            }
+        }
+        if (!led.isEmpty() && catalog.hasUnspreadShifts()) {
+            var unused =
+                    context.leaders().callOnce(new SpreadShifts(catalog.dates().shifts()));
+        }
     }
 
     void onHeard(int node) {

@@ -23,6 +23,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.shard.Shard;
+import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
@@ -117,7 +118,7 @@ final class Offsets {
             case TRIMMED -> trimmed();
             case LATEST -> latest();
             case RECENT -> recent();
-            case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
+            case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
             case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
@@ -218,8 +219,10 @@ final class Offsets {
         return context.catalog().dates().timeOf(stamp);
     }
 
-    private long firstStampAt(long millis) {
-        return context.catalog().dates().firstStampAt(millis, context.clock().latestMillis());
+    private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
+        return ShardDates.of(context, partitions.keySet())
+                .thenCompose(byShard ->
+                        from(ShardDates.least(byShard, dates -> firstStampAt(millis, dates, false)), first, last));
     }
 
     private CompletableFuture<Point> from(long firstStamp, Point first, Point last) {
@@ -258,17 +261,27 @@ final class Offsets {
      * a leap of the clocks has dated in the future.
      */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        Dates dates = context.catalog().dates();
-        long due =
-                dates.isToCome(millis, context.clock().millis()) ? dates.presentStampAt(millis) : firstStampAt(millis);
-        long firstStamp = first.stamp() >= dates.lastBoundary() ? due : firstStampAt(millis);
-        return from(due, first, last)
-                .thenCompose(kept -> each((shard, set) -> leaders.call(
-                                new FindTimestamp(shard, set, first.stamp(), last.stamp(), millis, firstStamp))
-                        .thenApply(Stamped::stamp)))
+        return ShardDates.of(context, partitions.keySet())
+                .thenCompose(byShard -> {
+                    long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
+                    return from(due, first, last)
+                            .thenCompose(kept -> each((shard, set) -> {
+                                Dates dates = requireNonNull(byShard.get(shard));
+                                long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
+                                return leaders.call(new FindTimestamp(
+                                                shard, set, first.stamp(), last.stamp(), millis, firstStamp))
+                                        .thenApply(Stamped::stamp);
+                            }));
+                })
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
                 .thenCompose(stamp ->
                         stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
+    }
+
+    private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
+        return sinceTheLastShift && dates.isToCome(millis, context.clock().millis())
+                ? dates.presentStampAt(millis)
+                : dates.firstStampAt(millis, context.clock().latestMillis());
     }
 
     static CompletableFuture<Stamped> search(Shard shard, FindTimestamp request) {

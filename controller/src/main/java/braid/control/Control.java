@@ -75,7 +75,7 @@ public final class Control {
         new Definitions(context, catalog, editor).start(shards);
         new LayoutChanger(context, catalog, editor).start();
         new StampSync(context).start(editor);
-        new DateShifter(context, editor).start(shards);
+        ShiftSpreader.serve(shards, catalog, editor);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);

@@ -6,10 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
-import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
-import braid.shard.DateProtocol.Redate;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,11 +76,7 @@ class ReturnAfterRecoveryTest {
         assertThat(cluster.copy(3).shards()).isZero();
         try (var operator = cluster.connect(3)) {
             cluster.await(ForcedRecovery.ofAll(operator.admin()));
-            // So a shard's leader asks, if all clocks have gone back.
-            long dayAhead = Stamps.ofMillis(cluster.host(3).loop().wallMicros() / 1000 + 86_400_000);
-            var redated = cluster.node(3).context().leaders().call(new Redate(dayAhead));
             cluster.refusal(operator.admin().createTable("orders", 48));
-            assertThat(cluster.refusal(redated).code()).isEqualTo(ErrorCode.UNAVAILABLE);
         }
         cluster.kill(3);
         start(0, 1, 2, 4);

@@ -3,9 +3,9 @@ package braid.model;
 import java.util.List;
 
 /**
- * Gives changes their times. A change's time follows from the cluster's shifts, unless its shard saved it under others: a
- * catalog that was recovered by force may lack a shift, and the shards on either side of that may have used the same stamps.
+ * Gives a page's changes the times that their shards' logs have for them.
  *
+ * @param shifts those of every shard that is not among the exceptions
  * @param exceptions for each shard, oldest first
  */
 public record ChangeDates(List<Dates.Shift> shifts, List<OfShard> exceptions) {

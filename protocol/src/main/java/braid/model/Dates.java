@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * How a cluster's stamps translate into times. They are the same until all its clocks go back. Stamps cannot follow, so from
- * then on they lead the clocks by a constant.
+ * How stamps translate into times. They are the same until all clocks go back. Stamps cannot follow, so from then on they
+ * lead the clocks by a constant. Each shard has its own dates, which differ only where it heard of a shift late.
  *
  * @param shifts oldest first
- * @param gaps some runs of stamps before the last shift in which no shard has ever had a change
+ * @param gaps some runs of stamps before the last shift in which the shard has never had a change
  */
 public record Dates(List<Shift> shifts, List<Span> gaps) {
     public static final Dates NONE = new Dates(List.of());
@@ -20,17 +20,19 @@ public record Dates(List<Shift> shifts, List<Span> gaps) {
     /** A reader's clock may be this far ahead of the node's, and its "now" is still not the future. */
     private static final long SKEW_MILLIS = 10_000;
 
+    private static final int MOST_SHIFTS = 64;
+
     /**
      * The stamps above {@code after} lead the clocks by so much.
      *
      * @param takenFromMillis how releases up to 0.5.0 recorded a gap, or 0: of the times that the clocks had yet to show again,
      *     the first at which a change was saved
      * @param idleMillis the other gap that they recorded, or 0: how far stamps had come since the last change
-     * @param epoch of the catalog that decided it
+     * @param epoch of the catalog that decided it in releases up to 0.6.1, or 0
      */
     public record Shift(long after, long leadMillis, long takenFromMillis, long idleMillis, long epoch) {
-        public Shift(long after, long leadMillis, long epoch) {
-            this(after, leadMillis, 0, 0, epoch);
+        public Shift(long after, long leadMillis) {
+            this(after, leadMillis, 0, 0, 0);
         }
     }
 
@@ -38,21 +40,52 @@ public record Dates(List<Shift> shifts, List<Span> gaps) {
         public long width() {
             return through - after;
         }
-
-        /** Returns the stamps that are in both of two lists. */
-        public static List<Span> common(List<Span> some, List<Span> others) {
-            return some.stream()
-                    .flatMap(one -> others.stream()
-                            .map(other ->
-                                    new Span(Math.max(one.after, other.after), Math.min(one.through, other.through))))
-                    .filter(span -> span.width() > 0)
-                    .toList();
-        }
     }
 
     /** The time of a stamp follows from the shifts alone. */
     public Dates(List<Shift> shifts) {
         this(shifts, List.of());
+    }
+
+    /**
+     * Returns these dates with those of some shifts that have a greater lead. So whoever hears of the same shifts, in any
+     * order, ends with the same lead.
+     *
+     * @param datedThrough no stamp up to this one gets another time
+     */
+    public Dates following(List<Shift> heard, long datedThrough) {
+        if (leadAt(heard, Long.MAX_VALUE) <= leadMillis()) {
+            return this;
+        }
+        Dates next = this;
+        for (Shift shift : heard) {
+            if (shift.leadMillis > next.leadMillis()) {
+                long after = Math.max(shift.after, Math.max(datedThrough, next.lastBoundary()));
+                next = next.with(new Shift(after, shift.leadMillis));
+            }
+        }
+        return next;
+    }
+
+    /** Returns these dates without their oldest shifts, as far as those are too many and date no stamp above this one. */
+    public Dates forgettingThrough(long stamp) {
+        int excess = shifts.size() - MOST_SHIFTS;
+        if (excess <= 0 || shifts.get(excess).after > stamp) {
+            return this;
+        }
+        long after = shifts.get(excess).after;
+        return new Dates(
+                between(shifts, after, Long.MAX_VALUE),
+                gaps.stream().filter(gap -> gap.through > after).toList());
+    }
+
+    /** Returns the fewest shifts that date the stamps above one, and up to another, as these do. */
+    public static List<Shift> between(List<Shift> shifts, long after, long through) {
+        long lead = leadAt(shifts, after + 1);
+        return Stream.concat(
+                        lead == 0 ? Stream.empty() : Stream.of(new Shift(Stamps.NONE, lead)),
+                        shifts.stream().filter(shift -> after < shift.after && shift.after < through))
+                .toList();
     }
 
     public Dates with(Shift shift) {

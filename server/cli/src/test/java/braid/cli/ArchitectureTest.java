@@ -104,7 +104,7 @@ final class ArchitectureTest {
 
     @Test
     void aNodeTakesTheTimeOnlyFromTheJudgeOfItsClock() {
-        List<String> compareClocks = List.of("ClockJudge", "DateCheck", "DateShifter", "Probe");
+        List<String> compareClocks = List.of("ClockJudge", "ClockSurvey", "StampClock", "Probe");
         List<String> timeTheirWork = List.of("Loop", "TickClock", "RoundMeter", "PageEnd");
         List<String> onlyShowIt = List.of("PageDispatcher", "Subscriber", "Catalog", "Restores");
         List<String> seedACounter = List.of("RunningClock", "Replicas", "ProducerHandover");

@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
+import static java.util.function.Predicate.not;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
@@ -11,11 +12,11 @@ import braid.replication.ReplicaStatus;
 import braid.simulation.check.Loss;
 import braid.testing.SimDisk;
 import braid.testing.World;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -50,7 +51,7 @@ final class Disaster {
         }
         Loss loss = cluster.history.expectRestore();
         Runnable forgetLayouts = cluster.markLayouts();
-        int shiftsKept = shifts().size();
+        Set<Dates.Shift> shiftsKept = Set.copyOf(shifts());
         List<SimDisk.Image> copies =
                 cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         cluster.nodes.forEach(SimNode::startIfDown);
@@ -67,7 +68,8 @@ final class Disaster {
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
         forgetLayouts.run();
-        cluster.times.onShiftsLost(shifts().stream().skip(shiftsKept).toList());
+        cluster.times.onShiftsLost(
+                shifts().stream().filter(not(shiftsKept::contains)).toList());
         for (SimNode node : cluster.nodes) {
             if (blocks) {
                 node.host.disk().restore(folders.get(node.id()));
@@ -80,9 +82,8 @@ final class Disaster {
 
     private List<Dates.Shift> shifts() {
         return cluster.datings().stream()
-                .map(Dates::shifts)
-                .max(Comparator.comparingInt(List::size))
-                .orElse(List.of());
+                .flatMap(dates -> dates.shifts().stream())
+                .toList();
     }
 
     /** Loses so much that only an operator can revive some shards. */

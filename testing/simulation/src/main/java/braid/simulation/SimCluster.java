@@ -21,6 +21,7 @@ import braid.model.Table;
 import braid.node.Node;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
+import braid.shard.Shards;
 import braid.simulation.check.ClientHistory;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
@@ -229,7 +230,7 @@ final class SimCluster {
         return (int) sentAtMillis.stream().takeWhile(sent -> sent <= oldThrough).count();
     }
 
-    /** Returns every way in which a node has translated stamps into times. There is one until all clocks go back. */
+    /** Returns every way in which a shard or a node has translated stamps into times. There is one until all clocks go back. */
     Set<Dates> datings() {
         return datings;
     }
@@ -352,6 +353,13 @@ final class SimCluster {
         look.run();
         catalog.onChange(look);
         catalog.onChange(() -> datings.add(catalog.dates()));
+        node.shards().all().forEach(shard -> datings.add(shard.dates()));
+        node.shards().observe(new Shards.Observer() {
+            @Override
+            public void onRedated(Shard shard) {
+                datings.add(shard.dates());
+            }
+        });
         catalog.onChange(() -> checkId(catalog.cluster()));
     }
 

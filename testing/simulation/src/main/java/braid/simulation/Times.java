@@ -44,7 +44,7 @@ final class Times {
         check(first == millis, "A change has two times", write, first, millis);
     }
 
-    /** A restore has given up these shifts, oldest first, and with them every change that they dated. */
+    /** A restore has given up these shifts, and with them every change that they dated. */
     void onShiftsLost(List<Dates.Shift> shifts) {
         lostShifts = shifts;
         Map<Saving, Long> before = new LinkedHashMap<>(shown);
@@ -114,8 +114,9 @@ final class Times {
     }
 
     private Saving savingOf(Write write, long stamp, long millis) {
-        long lostLead = Dates.leadAt(lostShifts, stamp);
-        return new Saving(write, stamp, lostLead != 0 && millis == Stamps.toMillis(stamp) - lostLead);
+        long lead = Stamps.toMillis(stamp) - millis;
+        return new Saving(
+                write, stamp, lostShifts.stream().anyMatch(lost -> stamp > lost.after() && lead == lost.leadMillis()));
     }
 
     private long lowestClockMillis() {

@@ -4,12 +4,13 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
-import braid.shard.DateProtocol.SetCeiling;
+import braid.shard.DateProtocol.SpreadShifts;
 import braid.testing.SimHost;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Open bugs in which sound nodes stop, wait, or say that they are not ready. */
 final class NeedlessOutagesTest extends Story {
@@ -73,7 +74,7 @@ final class NeedlessOutagesTest extends Story {
         assertThat(stops.size()).as(SYMPTOM).isOne();
     }
 
-    @ExpectedToFail
+    @Test
     void aStreamOfHealthyShardsGoesOnIfTheCatalogFailsInAShiftOfTimes() {
         start(6, 4, 40, 2);
         List<SimNode> catalogs = cluster.replicasOf(Catalog.SHARD);
@@ -82,7 +83,7 @@ final class NeedlessOutagesTest extends Story {
         pass(3);
         save(4, this::keyIn);
         network.intercept((from, to, envelope, wire) -> {
-            if (!(envelope.message() instanceof SetCeiling ceiling && ceiling.shard() == 3)) {
+            if (!(envelope.message() instanceof SpreadShifts)) {
                 wire.accept(envelope, 0);
             }
         });
@@ -97,7 +98,7 @@ final class NeedlessOutagesTest extends Story {
         reader.open();
         pass(20);
 
-        assertThat(reader.changes.size()).as(SYMPTOM).isEqualTo(4);
+        assertThat(reader.changes).hasSize(4);
     }
 
     @ExpectedToFail

@@ -9,8 +9,7 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
-import braid.shard.DateProtocol.SetCeiling;
-import braid.shard.ShardProtocol.Close;
+import braid.shard.DateProtocol.NodeTimes;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,17 +25,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OneTimeTest extends Story {
     private static final int SHARDS = 6;
 
-    /** With 48, the clocks leap past the shift's boundary before it is decided, and then go back again. */
+    /** With 48, the clocks leap past the stamps before a shift is made, and then go back again. */
     @ParameterizedTest
     @ValueSource(ints = {0, 48})
     void aChangeKeepsItsTimeThoughTheShiftOfDatesIsSlow(int hoursMeanwhile) {
         startADayAhead(3);
-        int prompt = delayOneCeiling(4_000_000);
+        delayClockReadings(4_000_000);
         setAllClocks(0);
         pass(1);
         setAllClocks(hoursMeanwhile);
         pass(1);
-        save(keyIn(prompt));
+        save(keyIn(0));
         List<Instant> first = times();
         assertThat(isShiftRecorded()).isFalse();
 
@@ -52,7 +51,7 @@ final class OneTimeTest extends Story {
     @ValueSource(ints = {0, 48})
     void shardsGoOnIfTheCatalogsLeaderDiesInTheMidst(int hoursAfterwards) {
         startADayAhead(3);
-        delayOneCeiling(4_000_000);
+        delayClockReadings(4_000_000);
         setAllClocks(0);
         pass(2);
         save(SHARDS, this::keyIn);
@@ -74,12 +73,13 @@ final class OneTimeTest extends Story {
         startADayAhead(3);
         boolean[] leapt = {false};
         network.intercept((from, to, envelope, wire) -> {
-            if (envelope.message() instanceof Close && !leapt[0]) {
+            boolean isReading = envelope.message() instanceof NodeTimes;
+            if (isReading && !leapt[0]) {
                 leapt[0] = true;
-                leaderOf(Catalog.SHARD).setClockOffset(Duration.ofDays(2));
+                setAllClocks(48);
                 world.schedule(500_000, () -> setAllClocks(0));
             }
-            wire.accept(envelope, envelope.message() instanceof SetCeiling ? 700_000 : 0);
+            wire.accept(envelope, isReading ? 300_000 : 0);
         });
         setAllClocks(0);
         pass(6);
@@ -106,7 +106,8 @@ final class OneTimeTest extends Story {
             SimHost host = cluster.newHost("application");
             cluster.nodes.stream().filter(node -> node != late).forEach(node -> network.cut(host.name(), node.name()));
             assertThat(timesThrough(cluster.client(host))).hasSize(2 * SHARDS).isEqualTo(times());
-            assertThat(late.node().context().catalog().get(Schema.DATES, "")).isNull();
+            assertThat(late.node().context().catalog().get(Schema.DATES, Schema.HEARD))
+                    .isNull();
         });
         network.intercept(null);
     }
@@ -187,7 +188,7 @@ final class OneTimeTest extends Story {
         assertThat(put(operator, SHARDS - 1)).isBetween(now.minusSeconds(1), now.plusSeconds(2));
     }
 
-    @ExpectedToFail
+    @Test
     void aChangeIsRightlyDatedThoughAnotherShardIsDownAsTheClocksGoBack() {
         startADayAhead(6);
         cluster.replicasOf(SHARDS - 1).forEach(node -> node.host.crash());
@@ -197,10 +198,10 @@ final class OneTimeTest extends Story {
         Instant saved = put(cluster.operator, 0);
 
         Instant now = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
-        assertThat(saved).as(ExpectedToFail.SYMPTOM).isBetween(now.minusSeconds(2), now.plusSeconds(2));
+        assertThat(saved).isBetween(now.minusSeconds(2), now.plusSeconds(2));
     }
 
-    @ExpectedToFail
+    @Test
     void aStartByTimeGivesNothingOlderThoughARecoveryOfTheCatalogLosesTheShift() {
         startADayAhead(6);
         node(0).host.kill();
@@ -223,10 +224,7 @@ final class OneTimeTest extends Story {
         awaitHealth();
         pass(20);
 
-        assertThat(timesOf(operator, since))
-                .contains(wanted)
-                .as(ExpectedToFail.SYMPTOM)
-                .containsExactly(wanted);
+        assertThat(timesOf(operator, since)).containsExactly(wanted);
     }
 
     private Instant put(BraidClient client, int shard) {
@@ -240,15 +238,9 @@ final class OneTimeTest extends Story {
         save(SHARDS, this::keyIn);
     }
 
-    /** Returns another shard, which gets its ceiling at once. */
-    private int delayOneCeiling(long micros) {
-        int slow = IntStream.range(0, SHARDS)
-                .filter(shard -> leaderOf(shard) != leaderOf(Catalog.SHARD))
-                .findFirst()
-                .orElseThrow();
-        network.intercept((from, to, envelope, wire) -> wire.accept(
-                envelope, envelope.message() instanceof SetCeiling set && set.shard() == slow ? micros : 0));
-        return (slow + 1) % SHARDS;
+    private void delayClockReadings(long micros) {
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof NodeTimes ? micros : 0));
     }
 
     private void setAllClocks(int hours) {

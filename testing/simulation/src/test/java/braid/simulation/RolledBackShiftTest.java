@@ -49,7 +49,7 @@ final class RolledBackShiftTest extends Story {
         times.onShown(write, below, 500_000);
         times.onShown(write, above, 600_000);
 
-        times.onShiftsLost(List.of(new Dates.Shift(Stamps.ofMillis(600_000), 100_000, 0)));
+        times.onShiftsLost(List.of(new Dates.Shift(Stamps.ofMillis(600_000), 100_000)));
 
         times.onShown(write, above, 400_000);
         times.onShown(write, above, 600_000);

@@ -16,11 +16,10 @@ import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Table;
-import braid.peer.PeerProtocol.ClockRead;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
-import braid.shard.DateProtocol.SetCeiling;
+import braid.shard.DateProtocol.NodeTimes;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -57,7 +56,7 @@ class WrongClocksTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {-1, 1})
-    void norDoesALeaderThatStartsBesideAWrongClockOrWithOne(int direction) {
+    void aLeaderThatStartsBesideAWrongClockOrWithOneMisdatesNothing(int direction) {
         start(3, 2, 20, 1);
         SimNode preferred = leaderOf(0);
         SimNode wrong = direction > 0 ? preferred : followerOf(0);
@@ -80,7 +79,7 @@ class WrongClocksTest extends Story {
     }
 
     @Test
-    void soIsOneOfEveryClockThatIsLeft() {
+    void aStepOfEveryClockThatIsLeftIsFollowed() {
         start(3, 2, 20, 1);
         followerOf(0).host.crash();
         cluster.nodes.forEach(node -> node.setClockOffset(YEAR));
@@ -292,7 +291,7 @@ class WrongClocksTest extends Story {
     }
 
     @Test
-    void butNotIfAnExpiredChangeFromBeforeTheLeapHasALaterTime() {
+    void aStartByTimeIsRefusedIfAnExpiredChangeFromBeforeALeapHasALaterTime() {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         save(keyIn(0));
         pass(2);
@@ -315,7 +314,7 @@ class WrongClocksTest extends Story {
     /** The shard's last trimmed change is the leap's, and says nothing of the one before. */
     @ParameterizedTest
     @CsvSource({"false,false", "true,false", "false,true"})
-    void norIfThatChangeExpiredDuringTheLeap(boolean idleLeapBefore, boolean idleLeapAfter) {
+    void aStartByTimeIsRefusedIfALaterChangeExpiredDuringALeap(boolean idleLeapBefore, boolean idleLeapAfter) {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 1);
         pass(2);
         Instant before = now();
@@ -420,12 +419,12 @@ class WrongClocksTest extends Story {
     }
 
     @Test
-    void theCatalogsLeaderDoesNotTakeSilenceForAgreementWithItsClock() {
+    void aLeaderDoesNotTakeSilenceForAgreementWithItsClock() {
         start(3, 6, 60, 1);
         save(6, this::keyIn);
         assertThat(IntStream.range(0, 6).mapToObj(this::leaderOf)).contains(leaderOf(Catalog.SHARD));
         network.intercept((from, to, envelope, wire) -> {
-            if (!(envelope.message() instanceof ClockRead)) {
+            if (!(envelope.message() instanceof NodeTimes)) {
                 wire.accept(envelope, 0);
             }
         });
@@ -523,7 +522,7 @@ class WrongClocksTest extends Story {
         pass(3);
         read(ReadOptions.feed("changes").untilNow());
         network.intercept((from, to, envelope, wire) ->
-                wire.accept(envelope, envelope.message() instanceof SetCeiling ? 2_500_000 : 0));
+                wire.accept(envelope, envelope.message() instanceof NodeTimes ? 2_500_000 : 0));
         setAllClocks(Duration.ofMinutes(-1), false);
         save(2, this::keyIn);
         await(() -> leadMillis() > 0);
