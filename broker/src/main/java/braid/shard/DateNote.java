@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.catalog.Catalog;
 import braid.model.ChangeDates.OfShard;
 import braid.model.Dates;
 import braid.model.Dates.Shift;
@@ -20,8 +19,7 @@ record DateNote(List<Shift> shifts, long ceiling, long epoch, List<OfShard> kept
     static final String KEY = "dates";
 
     /** Returns the dates that those releases, and the ones before, gave to a shard's changes. */
-    static Dates datesIn(Registers registers, Catalog catalog) {
-        Dates decided = catalog.inheritedDates();
+    static Dates datesIn(Registers registers, Dates decided, long catalogEpoch) {
         Registers.Register register = registers.get(KEY);
         if (register == null || register.value() == null) {
             return decided;
@@ -34,7 +32,7 @@ record DateNote(List<Shift> shifts, long ceiling, long epoch, List<OfShard> kept
             append(all, part.shifts(), after, through);
             after = through;
         }
-        boolean agrees = catalog.epoch() >= note.epoch && decided.shifts().containsAll(note.shifts);
+        boolean agrees = catalogEpoch >= note.epoch && decided.shifts().containsAll(note.shifts);
         append(all, agrees ? decided.shifts() : note.shifts, after, Long.MAX_VALUE);
         all.removeIf(shift -> note.ceiling != Stamps.NONE && shift.after() >= note.ceiling);
         return new Dates(List.copyOf(all), decided.gaps());

@@ -584,7 +584,7 @@ public final class Shard implements StateMachine {
 
     private void inheritDates() {
         inheritedFrom = context.catalog().inheritedDates();
-        inherited = DateNote.datesIn(registers, context.catalog());
+        inherited = DateNote.datesIn(registers, inheritedFrom, context.catalog().epoch());
         context.catalog().hearOf(dates().shifts());
     }
 

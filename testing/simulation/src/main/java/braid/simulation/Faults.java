@@ -159,7 +159,6 @@ final class Faults {
         SimNode node = victim(kind);
         long micros = random.nextLong(1, 1L << random.nextInt(longestLog2 - 5, longestLog2));
         micros += kind == Kind.STRANDED_FRONTEND ? random.nextLong(1_000_000, LONGEST_STRANDING_MICROS) : 0;
-        micros += kind == Kind.CLOCKS_BACK_IN_AN_OUTAGE ? random.nextLong(LONGEST_STRANDING_MICROS) : 0;
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
         count++;
         takeBackups();
@@ -382,11 +381,17 @@ final class Faults {
         };
     }
 
-    /** Cuts off the replicas of a shard or of the catalog, and then sets all clocks back for good. */
-    private Runnable setClocksBackInAnOutage() {
-        List<SimNode> absent = cluster.replicasOf(random.nextBoolean() ? Catalog.SHARD : cluster.plan.shards() - 1);
+    /** Cuts off most replicas of a shard or of the catalog, and sets all clocks back for good. Returns what ends the outage. */
+    Runnable setClocksBackInAnOutage() {
+        List<SimNode> replicas = cluster.replicasOf(random.nextInt(Catalog.SHARD, cluster.plan.shards()));
+        List<SimNode> absent = replicas.subList(0, Math.min(replicas.size(), 2));
         absent.forEach(node -> network.isolate(node.host.name()));
-        Duration offset = Duration.ofMillis(-random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
+        long lowestMicros = cluster.nodes.stream()
+                .mapToLong(node -> node.host.loop().wallMicros())
+                .min()
+                .orElseThrow();
+        Duration offset = Duration.ofMillis((lowestMicros - cluster.operatorHost.loop().wallMicros()) / 1000
+                - random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
         cluster.nodes.forEach(node -> setClock(node, offset));
         return () -> absent.forEach(node -> network.heal(node.host.name()));
     }

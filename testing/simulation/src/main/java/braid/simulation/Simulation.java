@@ -27,6 +27,7 @@ public final class Simulation {
     private static final long LISTENING_MICROS = 2_000_000;
 
     private static final long FOUNDING_MICROS = 400_000;
+    private static final long SETBACK_MICROS = 9_000_000;
     private static final long AFTERMATH_MICROS = 3_000_000;
 
     /**
@@ -134,6 +135,8 @@ public final class Simulation {
             new Outage(cluster, faults, traffic, log).run();
         } else if (!disastrous && random.nextInt(6) == 0) {
             new Relocation(cluster, faults, traffic, log).run();
+        } else if (!disastrous && random.nextInt(6) == 0) {
+            writeWhileClocksAreSetBack(faults, traffic);
         }
 
         log.accept("healing");
@@ -210,6 +213,16 @@ public final class Simulation {
     }
 
     /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
+    /** A storm is mostly over before a misdated change could be told from a shift that is still being made. */
+    private void writeWhileClocksAreSetBack(Faults faults, Traffic traffic) {
+        faults.heal();
+        log.accept("all clocks go back in an outage");
+        Runnable remedy = faults.setClocksBackInAnOutage();
+        traffic.schedule(WRITES / 5, SETBACK_MICROS);
+        world.runFor(SETBACK_MICROS);
+        remedy.run();
+    }
+
     private Plan randomPlan() {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();

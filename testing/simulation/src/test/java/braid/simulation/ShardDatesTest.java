@@ -1,0 +1,190 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.model.Dates;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each shard dates its own changes, whatever the catalog and the other shards know. */
+final class ShardDatesTest extends Story {
+    @Test
+    void changesAndStartsByTimeFollowTheClocksBackWhileTheCatalogIsDown() {
+        start(6, 4, 40, 2);
+        assertThat(cluster.replicasOf(2)).doesNotContainAnyElementsOf(cluster.replicasOf(Catalog.SHARD));
+        setClocks(cluster.nodes, Duration.ofDays(1));
+        pass(3);
+        put(2);
+        cluster.replicasOf(Catalog.SHARD).forEach(node -> node.host.kill());
+        setClocks(cluster.nodes, Duration.ZERO);
+
+        Instant first = put(2);
+        assertThat(first).isBetween(now().minusSeconds(1), now().plusSeconds(1));
+        pass(5);
+        List<Instant> later = List.of(put(3), put(2));
+
+        assertThat(later).allSatisfy(time -> assertThat(time).isBetween(now().minusSeconds(1), now().plusSeconds(1)));
+        assertThat(timesOf(ReadOptions.feed("changes").streams(1).from(Start.at(first.plusSeconds(2)))))
+                .containsExactlyInAnyOrderElementsOf(later);
+    }
+
+    /** Its stamps above the others' boundary have no lead, so one page needs different dates for two shards. */
+    @Test
+    void aShardThatHearsOfAShiftLateKeepsTheTimesThatItGaveMeanwhile() {
+        start(6, 2, 20, 1);
+        List<SimNode> near = cluster.replicasOf(0);
+        List<SimNode> far = cluster.replicasOf(1);
+        List<Instant> acknowledged = new ArrayList<>(List.of(put(0), put(1)));
+        near.forEach(one -> far.forEach(other -> network.cut(one.name(), other.name())));
+        setClocks(near, Duration.ofHours(-1));
+        for (int i = 0; i < 5; i++) {
+            pass(2);
+            acknowledged.addAll(List.of(put(0), put(1)));
+        }
+        assertThat(leadOf(0)).isGreaterThan(Duration.ofMinutes(59).toMillis());
+        assertThat(leadOf(1)).isZero();
+
+        setClocks(near, Duration.ZERO);
+        network.heal();
+        awaitHealth();
+        await(() -> leadOf(1) == leadOf(0));
+        acknowledged.addAll(List.of(put(0), put(1)));
+
+        assertThat(timesOf(ReadOptions.feed("changes"))).containsExactlyInAnyOrderElementsOf(acknowledged);
+    }
+
+    /** With different leads, every tick would cost each stream an entry in its other shards. */
+    @Test
+    void aReplicaSetThatWasDownTakesTheLeadOfTheOthersUnasked() {
+        start(6, 2, 20, 2);
+        List<SimNode> absent = cluster.replicasOf(1);
+        absent.forEach(node -> node.host.kill());
+        setClocks(cluster.nodes, Duration.ofDays(1));
+        pass(3);
+        put(0);
+        setClocks(cluster.nodes, Duration.ZERO);
+        put(0);
+
+        absent.forEach(SimNode::restart);
+        awaitHealth();
+        pass(3);
+
+        assertThat(leadOf(1)).isPositive().isEqualTo(leadOf(0));
+    }
+
+    /** The set that is ahead would add the others' lead to its clocks, and they would need a greater one, without end. */
+    @Test
+    void replicaSetsWhoseClocksDisagreeMakeNoShift() {
+        start(9, 3, 30, 1);
+        setClocks(cluster.replicasOf(2), Duration.ofHours(1));
+        for (int i = 0; i < 10; i++) {
+            save(3, this::keyIn);
+            read(ReadOptions.feed("changes").untilNow());
+            pass(2);
+        }
+
+        assertThat(cluster.datings()).containsOnly(Dates.NONE);
+    }
+
+    @Test
+    void aShardForgetsOldShiftsOnlyOnceItsChangesAreGone() {
+        start(new Plan(1, 1, keeping(Duration.ofSeconds(300)), SMALL), 10, 1);
+        Instant began = now();
+        List<Instant> acknowledged = new ArrayList<>();
+        IntStream.range(0, 70).forEach(swing -> acknowledged.addAll(putDuringAndAfterALeap()));
+        assertThat(timesOf(ReadOptions.feed("changes"))).isEqualTo(acknowledged);
+        assertThat(datesOf(0).shifts()).hasSize(70);
+
+        pass(600);
+        List<Instant> kept = putDuringAndAfterALeap();
+
+        assertThat(datesOf(0).shifts()).hasSizeLessThan(70);
+        assertThat(timesOf(ReadOptions.feed("changes"))).isEqualTo(kept);
+        assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(now().minusSeconds(30)))))
+                .isEqualTo(kept);
+        assertRefused(
+                ErrorCode.CURSOR_EXPIRED, () -> timesOf(ReadOptions.feed("changes").from(Start.at(began))));
+    }
+
+    @Test
+    void aKafkaSearchGoesByTheDatesOfThePartitionsShardsThoughTheNodeHasHeardOfNoShift() {
+        start(7, 2, 20, 1);
+        SimNode spare = cluster.nodes.stream()
+                .filter(node -> node.node().shards().all().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        keepCatalogFrom(List.of(spare));
+        putDuringAndAfterALeap();
+        pass(3);
+        Instant wanted = put(1);
+        assertThat(spare.node().context().catalog().dates().shifts()).isEmpty();
+
+        var search = new FindOffset(changes.id(), 0, Goal.TIME, wanted.toEpochMilli());
+
+        assertThat(world.await(spare.node().context().peers().call(spare.id(), search))
+                        .changes())
+                .isEqualTo(2);
+        network.intercept(null);
+    }
+
+    @ExpectedToFail
+    void aStartByTimeGivesWhatALeaderWithASlowClockHasSavedSince() {
+        start(3, 1, 20, 1);
+        put(0);
+        setClocks(List.of(leaderOf(0)), Duration.ofMinutes(-5));
+        pass(15);
+        Instant start = now();
+        pass(1);
+        Instant dated = put(0);
+
+        assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(dated)))).contains(dated);
+        assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(start))))
+                .as(ExpectedToFail.SYMPTOM)
+                .containsExactly(dated);
+    }
+
+    private List<Instant> putDuringAndAfterALeap() {
+        setClocks(cluster.nodes, Duration.ofSeconds(60));
+        pass(2);
+        Instant during = put(0);
+        setClocks(cluster.nodes, Duration.ZERO);
+        return List.of(during, put(0));
+    }
+
+    private Instant put(int shard) {
+        return world.await(cluster.operator.writer().put("orders", keyIn(shard), "v"))
+                .time();
+    }
+
+    private List<Instant> timesOf(ReadOptions options) {
+        return read(options.untilNow()).stream().map(Change::time).toList();
+    }
+
+    private Dates datesOf(int shard) {
+        return SimCluster.shardOn(leaderOf(shard), shard).dates();
+    }
+
+    private long leadOf(int shard) {
+        return datesOf(shard).leadMillis();
+    }
+
+    private static void setClocks(List<SimNode> nodes, Duration offset) {
+        nodes.forEach(node -> node.setClockOffset(offset));
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+    }
+}
