@@ -28,8 +28,6 @@ final class KnownDates {
     }
 
     void hearOf(List<Shift> shifts) {
-        if (!shifts.isEmpty()) {
-            dates = dates.following(shifts, Stamps.NONE).forgettingThrough(Long.MAX_VALUE);
-        }
+        dates = dates.following(shifts, Stamps.NONE).forgettingThrough(Long.MAX_VALUE);
     }
 }

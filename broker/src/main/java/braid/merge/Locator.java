@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -94,18 +95,38 @@ public final class Locator {
             case TIME, AGE ->
                 context.clock()
                         .compare()
-                        .thenCompose(now -> byTime(request, shards, now, () -> latest(feed, views, shards, request)));
+                        .thenCompose(now -> byTime(
+                                request,
+                                datesOf(feed, views, shards),
+                                now,
+                                () -> latest(feed, views, shards, request)));
         };
+    }
+
+    /** A stream that has moved has changes in other shards. Without a shift a time has its least stamp, so those may be down. */
+    private CompletableFuture<Map<Integer, Dates>> datesOf(Feed feed, List<View> views, BitSet shards) {
+        return ShardDates.of(context, shards.stream().boxed().toList()).thenCompose(present -> {
+            boolean hasMoved = feed.layouts().size() > 1 && views.stream().anyMatch(View::followsLayouts);
+            if (!hasMoved || context.catalog().dates().shifts().isEmpty()) {
+                return completedFuture(present);
+            }
+            BitSet all = new BitSet();
+            feed.markShards(feed.layout(), stream -> all);
+            return ShardDates.of(context, all.stream().boxed().toList());
+        });
     }
 
     /** Takes the first stamp that has the time in any of the shards. */
     private CompletableFuture<Located> byTime(
-            Locate request, BitSet shards, long nowMillis, Supplier<CompletableFuture<Located>> end) {
+            Locate request,
+            CompletableFuture<Map<Integer, Dates>> dates,
+            long nowMillis,
+            Supplier<CompletableFuture<Located>> end) {
         Arguments.require(request.millis() >= 0, "A time or an age cannot be negative.");
         long millis = request.edge() == Edge.AGE ? Math.max(0, nowMillis - request.millis()) : request.millis();
-        return ShardDates.of(context, shards.stream().boxed().toList()).thenCompose(byShard -> {
+        return dates.thenCompose(byShard -> {
             long first = ShardDates.least(
-                    byShard, dates -> dates.firstStampAt(millis, context.clock().latestMillis()));
+                    byShard, own -> own.firstStampAt(millis, context.clock().latestMillis()));
             return noLaterThanTheEnd(new Located(Math.max(Stamps.NONE, first - 1), 0), millis, nowMillis, end);
         });
     }

@@ -196,7 +196,7 @@ public final class Merger implements PageSource {
     }
 
     void onNews(News news) {
-        hasShifts |= !news.shifts().isEmpty();
+        hasShifts |= news.dates() != null && !news.dates().shifts().isEmpty();
         boolean busy = !news.pieces().isEmpty() || news.heldBack() > 0;
         if (busy && claimMore(subscriptions.size())) {
             subscriptions.forEach(subscription -> subscription.widenTo(grant.window(subscriptions.size())));

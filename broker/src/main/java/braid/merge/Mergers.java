@@ -43,7 +43,9 @@ public final class Mergers {
                         News.class,
                         (link, news) ->
                                 incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> {
-                                    context.catalog().hearOf(news.shifts());
+                                    if (news.dates() != null) {
+                                        context.catalog().hearOf(news.dates().shifts());
+                                    }
                                     subscription.onNews(news);
                                 }));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));

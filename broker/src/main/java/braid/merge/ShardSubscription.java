@@ -125,7 +125,7 @@ final class ShardSubscription extends IncomingSubscription {
             news.epochs().forEach(epochs::add);
         }
         answered = true;
-        shifts = news.shifts().isEmpty() ? shifts : news.shifts();
+        shifts = news.dates() == null ? shifts : news.dates().shifts();
         pieces.addAll(news.pieces());
         if (news.through() > through()) {
             position = Position.endOf(news.through());

@@ -77,7 +77,7 @@ final class ClockSurvey {
         return patiently(ofVoters)
                 .thenCompose(some -> members.hasMajority(answered::contains) ? completedFuture(true) : ofVoters)
                 .thenCompose(most -> ofWitnesses)
-                .thenCompose(near -> members.hasMajority(answered::contains) && isAheadOfAll()
+                .thenCompose(near -> members.hasMajority(answered::contains) && needsShift()
                         ? patiently(ask(context.catalog().members().stream().map(member -> member.node())))
                                 .thenRun(this::shiftIfAhead)
                         : completedFuture(null));
@@ -113,14 +113,15 @@ final class ClockSurvey {
     private void shiftIfAhead() {
         long boundaryMillis = nextSecond(Stamps.toMillis(highestStamp));
         long lead = nextSecond(boundaryMillis - latestMillis());
-        if (isAheadOfAll() && lead <= MOST_LEAD_MILLIS) {
+        if (needsShift()) {
             LOG.warn("All clocks have gone back. From now on stamps lead them by {}", Duration.ofMillis(lead));
             context.catalog().hearOf(List.of(new Dates.Shift(Stamps.ofMillis(boundaryMillis), lead)));
         }
     }
 
-    private boolean isAheadOfAll() {
-        return Stamps.toMillis(stamp) - context.catalog().dates().leadMillis() - latestMillis() >= LEAST_STEP_MILLIS;
+    private boolean needsShift() {
+        long lead = Stamps.toMillis(stamp) - latestMillis();
+        return lead - context.catalog().dates().leadMillis() >= LEAST_STEP_MILLIS && lead <= MOST_LEAD_MILLIS;
     }
 
     /** The clocks may have been set forward again since they were read. */

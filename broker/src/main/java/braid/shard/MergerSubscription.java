@@ -16,6 +16,7 @@ import braid.shard.ShardProtocol.Fencing;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class MergerSubscription extends OutgoingSubscription {
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
 
-    private List<Dates.Shift> sentShifts = List.of();
+    private @Nullable Dates sentDates;
     private boolean reading;
     private boolean answered;
     /** The stamp of the last entry that was held back. */
@@ -210,12 +211,10 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        // A replica that is behind the watch must not replace the newer shifts that another has sent.
-        List<Dates.Shift> shifts = shard.closedStamp() < position.completeStamp()
-                ? sentShifts
-                : shard.dates().shifts();
-        News news = new News(id(), through, pieces, epochs, heldBack, shifts.equals(sentShifts) ? List.of() : shifts);
-        sentShifts = shifts;
+        // A replica that is behind the watch must not replace the newer dates that another has sent.
+        Dates dates = shard.closedStamp() < position.completeStamp() ? sentDates : shard.dates();
+        News news = new News(id(), through, pieces, epochs, heldBack, Objects.equals(dates, sentDates) ? null : dates);
+        sentDates = dates;
         send(news, news.weight());
     }
 }

@@ -56,7 +56,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * @param epochs the leader epochs from the watch's last position to there; empty while the replica has not reached it
      * @param heldBack the weight of the entry right after {@code through}, if that is too large to be sent before it is
      *     {@linkplain Allow allowed}; or 0
-     * @param shifts those of the shard's dates, unless the watch has had them
+     * @param dates the shard's, unless the watch has had them
      */
     @Tag(61)
     public record News(
@@ -65,7 +65,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             List<Piece> pieces,
             List<StepFunction.Step> epochs,
             int heldBack,
-            List<Dates.Shift> shifts)
+            @Nullable Dates dates)
             implements Message {
         public static int weightOf(Piece piece) {
             return piece.storedBytes() + 160;

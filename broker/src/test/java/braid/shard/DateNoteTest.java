@@ -59,7 +59,8 @@ final class DateNoteTest {
         OfShard lost = new OfShard(0, Long.MAX_VALUE, List.of(FIRST, SECOND));
         Dates dates = datesOf(new DateNote(List.of(FIRST, later), Stamps.NONE, 2, List.of(lost)), 2, FIRST, later);
 
-        assertThat(LongStream.of(100, 101, 200, 201, 251, NOTED_AT, NOTED_AT + 1).map(dates::leadAt))
+        assertThat(LongStream.of(100, 101, 200, 201, 251, NOTED_AT, NOTED_AT + 1)
+                        .map(dates::leadAt))
                 .containsExactly(0L, 20_000L, 20_000L, 50_000L, 50_000L, 50_000L, 30_000L);
     }
 

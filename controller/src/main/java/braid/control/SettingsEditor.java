@@ -23,6 +23,7 @@ import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.Arguments;
 import braid.retention.ReplicaAges;
 import braid.shard.LostTables;
+import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
 import java.util.List;
@@ -108,9 +109,10 @@ final class SettingsEditor {
      */
     private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
         long now = context.clock().millis();
-        long datedOld = context.catalog().dates().firstStampAt(Math.max(0, now - millis), now);
-        return ReplicaAges.olderThan(millis, context, shard)
-                .thenCompose(dropped -> countKeptThrough(Math.max(dropped, datedOld), shard))
+        return ShardDates.of(context, List.of(shard))
+                .thenApply(own -> ShardDates.least(own, dates -> dates.firstStampAt(Math.max(0, now - millis), now)))
+                .thenCombine(ReplicaAges.olderThan(millis, context, shard), Math::max)
+                .thenCompose(old -> countKeptThrough(old, shard))
                 .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
     }
 

@@ -2,11 +2,11 @@ package braid.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Dates.Shift;
+import braid.wire.Records;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import braid.model.Dates.Shift;
-import braid.wire.Records;
 import org.junit.jupiter.api.Test;
 
 class DatesTest {

@@ -390,8 +390,9 @@ final class Faults {
                 .mapToLong(node -> node.host.loop().wallMicros())
                 .min()
                 .orElseThrow();
-        Duration offset = Duration.ofMillis((lowestMicros - cluster.operatorHost.loop().wallMicros()) / 1000
-                - random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
+        Duration offset =
+                Duration.ofMillis((lowestMicros - cluster.operatorHost.loop().wallMicros()) / 1000
+                        - random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
         cluster.nodes.forEach(node -> setClock(node, offset));
         return () -> absent.forEach(node -> network.heal(node.host.name()));
     }

@@ -10,6 +10,8 @@ import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.time.Instant;
@@ -99,6 +101,23 @@ final class ShardDatesTest extends Story {
     }
 
     @Test
+    void aStartByTimeGoesByTheShardsThatAStreamHasLeftToo() {
+        start(3, 2, 20, 2);
+        String key = keyOfStream(1);
+        world.await(move(key, 0));
+        pass(1);
+        long before = now().toEpochMilli();
+        pass(1);
+        long saved = save(key).position().stamp();
+        world.await(move(key, 1));
+        putDuringAndAfterALeap();
+
+        var start = new Locate(changes.id(), List.of(0), Edge.TIME, false, before);
+
+        assertThat(world.await(cluster.operator.call(start)).stamp()).isLessThan(saved);
+    }
+
+    @Test
     void aShardForgetsOldShiftsOnlyOnceItsChangesAreGone() {
         start(new Plan(1, 1, keeping(Duration.ofSeconds(300)), SMALL), 10, 1);
         Instant began = now();
@@ -115,12 +134,13 @@ final class ShardDatesTest extends Story {
         assertThat(timesOf(ReadOptions.feed("changes").from(Start.at(now().minusSeconds(30)))))
                 .isEqualTo(kept);
         assertRefused(
-                ErrorCode.CURSOR_EXPIRED, () -> timesOf(ReadOptions.feed("changes").from(Start.at(began))));
+                ErrorCode.CURSOR_EXPIRED,
+                () -> timesOf(ReadOptions.feed("changes").from(Start.at(began))));
     }
 
     @Test
     void aKafkaSearchGoesByTheDatesOfThePartitionsShardsThoughTheNodeHasHeardOfNoShift() {
-        start(7, 2, 20, 1);
+        start(12, 2, 20, 1);
         SimNode spare = cluster.nodes.stream()
                 .filter(node -> node.node().shards().all().isEmpty())
                 .findFirst()
