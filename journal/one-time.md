@@ -1,5 +1,7 @@
 # Each change has one time
 
+The ceilings and the catalog's decision have since been replaced: [each shard dates its own changes](shard-dates.md).
+
 **Problem.** When all clocks go back, the catalog records that stamps above a boundary lead the clocks. The boundary was picked first and recorded later, and nodes heard of it later still.
 A change in between was read with two times. The simulation excused that: any dating that a node had used would do.
 

@@ -21,5 +21,5 @@ or doubts those that have reached the time, refuses a start beyond the end with 
 
 **Tests.** `OneWrongClockTest`. Random runs check that no write which is sent after a start in the past falls below it.
 
-**What is left.** A start goes by the changes' times. So it passes over what a slow leader had dated too early before the request, or before a future time has come.
+**What is left.** A start goes by the changes' times. So it passes over what a slow leader had dated too early before the request, or before a future time has come. That is [a limit](../shard-dates.md#a-slow-leader-stays-a-limit).
 The library of 0.6.0 works out its starts itself, and needs upgrading.

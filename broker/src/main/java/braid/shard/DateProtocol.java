@@ -20,7 +20,7 @@ public final class DateProtocol implements Vocabulary.Protocol {
     @Tag(1061)
     public record NodeTimes(long wallMicros, long highestStamp, List<Shift> shifts) implements Message {}
 
-    /** Has the catalog tell all nodes of some shifts. */
+    /** Has the catalog tell all nodes of some shifts. Its record dates no change, and is sent again if a recovery loses it. */
     @Tag(1062)
     public record SpreadShifts(List<Shift> shifts) implements ToShard<Done> {
         @Override

@@ -74,8 +74,7 @@ public final class Control {
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start(shards);
         new LayoutChanger(context, catalog, editor).start();
-        new StampSync(context).start(editor);
-        ShiftSpreader.serve(shards, catalog, editor);
+        new StampSync(context).start(editor, shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);

@@ -2,6 +2,9 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Schema;
+import braid.shard.Shards;
+import braid.shard.DateProtocol.SpreadShifts;
 import braid.link.Futures;
 import braid.metadata.Editor;
 import braid.model.Stamps;
@@ -16,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * On the catalog's leader: now and then closes every shard at the highest stamp of any.
+ * On the catalog's leader: keeps the shards' stamps in step. It tells all nodes of any shard's shifts, and now and then
+ * closes every shard at the highest stamp of any.
  *
  * <p>A Kafka partition begins after the last trimmed change of any of its shards, since its offsets are dense. So what
  * sorts before a change must not be much younger than it, which without this would depend on the leaders' clocks.
@@ -33,8 +37,14 @@ final class StampSync {
         this.lastRoundMicros = context.loop().nowMicros();
     }
 
-    void start(Editor editor) {
+    void start(Editor editor, Shards shards) {
         editor.whileLeading(LOOK_MICROS, this::roundIfDue);
+        shards.serve(SpreadShifts.class, (own, request) -> editor.edit(draft -> {
+            context.catalog().hearOf(request.shifts());
+            if (context.catalog().hasUnspreadShifts()) {
+                draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
+            }
+        }));
     }
 
     private CompletableFuture<?> roundIfDue() {

@@ -1,0 +1,62 @@
+# Each shard dates its own changes
+
+**Problem.** A [shift](one-time.md) was decided by the catalog, after every shard had taken its boundary as a ceiling. That made three bugs, each with a test that was expected to fail.
+
+- With a shard or the catalog down, no shift was made, and times stood still.
+- A recovered catalog could lack a shift. Starts by time, which went by the catalog, then gave too much.
+- A ceiling that the catalog could not lift held up streams of healthy shards.
+
+**The invariant came first:** a change is dated at most 11 s ahead of the latest clock since 5 s before it was sent. A new fault sets all clocks back while most replicas of a shard or the catalog are cut off.
+As one fault among others it found nothing in 120 runs of the old code, since a storm lasts only 2 to 9 s. So one run in ten now ends with nine seconds of it, under writes. With that in half the runs, the old code failed 4 of 30.
+
+## Options
+
+Only the last was built. The others were given up on paper.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each leader takes its own lead, by its neighbours' clocks | The first plan. Leads would differ by up to 10 s for good. Mergers would raise the lower shards at every tick, which costs entries and misdates their changes. |
+| The same, with leads rounded to seconds and a low threshold | Rounding can push stamps forward. With several replica sets whose clocks differ by fractions of a second, each would push the next without end. |
+| The greatest lead spreads, and the neighbours' clocks decide | A set that is an hour ahead raises the others' stamps. They take a lead of an hour, it adds that to its clocks, and they need two. |
+| Spread the lead by gossip | It costs messages and links for ever after the first shift. The catalog already reaches every node. |
+| Stamps stand still, and each block has its time | Idle writers, lag, history files and Kafka's searches all measure spans in stamps. |
+| **The greatest lead spreads, any clock that answers can prevent a shift, and each shard logs where it begins to use the lead** | Chosen. A greatest number needs no agreement, and one log orders the shift and the changes. |
+
+## How it works
+
+A leader whose stamps are 10 s ahead asks its shard's voters for their clocks, and needs most of them. If none bears the stamps out, it asks all other nodes, and waits 400 ms for them.
+It remembers a node that did, and asks that one first, so a lasting disagreement costs four messages a second. The boundary and the lead are whole seconds, so that leaders mostly make the same shift.
+
+Before any entry, a leader compares its node's lead with its shard's. If the node's is greater, a `Redate` goes first, with a boundary at or above the shard's last change. Nothing waits for that entry.
+The lead reaches other nodes with the clocks' readings, with changes, with starts by time and through the catalog. The catalog's record dates only cursors, lag and messages, and leaders send it again if a recovery loses it.
+
+A start by time fetches each shard's shifts and gaps, applies the old rule to each, and takes the least stamp. Leads only grow, so an answer that is out of date can only give too much.
+
+Shifts of earlier releases are never converted on disk. A shard without a `Redate` goes by its old note and the catalog's old record, which is no longer written. Its first `Redate` includes them.
+
+## Costs
+
+- Each entry costs two comparisons of leads and, if it has changes, one more reading of the clock. Nothing was added for each change. This was not timed.
+- A start by time or age, and a Kafka search by time, take one more round trip. A start in the future now needs its shards' leaders, as one in the past did.
+- After a shift, a start by time in a stream that has moved asks all the feed's shards.
+- When all clocks go back, each leading node asks every node once. That was not tried on a large cluster.
+- If a whole replica set is far ahead, and some leader reaches none of its nodes while mergers reach both, the lead grows by their difference each second. Times stay right, until the lead has reached 20 years.
+- The code did not shrink as hoped. `DateShifter`, `Ceilings` and `DateCheck` had 367 lines, but the survey, the fetching of dates and the bound of 64 shifts took nearly as many.
+
+## Wrong guess
+
+Asking the stream's present shards seemed enough for a start by time. But the gaps had been common to all shards, and are now each shard's own. A shard that the stream had left could hold a change that the start passed over.
+That was found by reading, and `ShardDatesTest.aStartByTimeGoesByTheShardsThatAStreamHasLeftToo` has it.
+
+## A slow leader stays a limit
+
+With one leader five minutes behind, a change gets the time of its shard's last stamp, and a start at the true time passes over it. `ShardDatesTest` shows that, and is expected to fail.
+Leaders could follow the median of their neighbours. That was not built: two fast clocks would then misdate a right leader's changes, and two slow ones would still do what one does now.
+A borrowed time that is a few seconds stale would also keep stamps ahead after all clocks have gone back, and so make one shift after another.
+
+## The change with two times
+
+Seed 63016965 on commit 07d80830 was replayed, and failed as before: one write was shown at two times, 118.697 s apart. That is the difference of the two leads in [its trace](bugs/second-saving-taken-for-the-first.md).
+The write was saved twice, once in each history, and both savings had one stamp. They are two changes, and the checker took them for one.
+
+One change cannot have two times now. Its time follows from the entries before it in its own log, and a later `Redate` begins at or above it. Two savings can still share a stamp, and the checker still tells them apart by the lost lead.
