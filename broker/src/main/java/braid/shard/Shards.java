@@ -311,6 +311,7 @@ public final class Shards {
         LossJudge.serve(this, context.catalog());
         ShardDates.serve(this, context.catalog());
         ClockSurvey.serve(this, context);
+        RecoveredSpans.serve(this, context);
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
