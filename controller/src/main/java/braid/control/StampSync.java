@@ -3,16 +3,16 @@ package braid.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Schema;
-import braid.shard.Shards;
-import braid.shard.DateProtocol.SpreadShifts;
 import braid.link.Futures;
 import braid.metadata.Editor;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
+import braid.shard.DateProtocol.SpreadShifts;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.Shards;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +39,14 @@ final class StampSync {
 
     void start(Editor editor, Shards shards) {
         editor.whileLeading(LOOK_MICROS, this::roundIfDue);
-        shards.serve(SpreadShifts.class, (own, request) -> editor.edit(draft -> {
-            context.catalog().hearOf(request.shifts());
-            if (context.catalog().hasUnspreadShifts()) {
-                draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
-            }
-        }));
+        shards.serve(
+                SpreadShifts.class,
+                (own, request) -> editor.edit(draft -> {
+                    context.catalog().hearOf(request.shifts());
+                    if (context.catalog().hasUnspreadShifts()) {
+                        draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
+                    }
+                }));
     }
 
     private CompletableFuture<?> roundIfDue() {
