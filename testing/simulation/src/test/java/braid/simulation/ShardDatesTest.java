@@ -119,7 +119,7 @@ final class ShardDatesTest extends Story {
 
     @Test
     void aShardForgetsOldShiftsOnlyOnceItsChangesAreGone() {
-        start(new Plan(1, 1, keeping(Duration.ofSeconds(300)), SMALL), 10, 1);
+        start(new Plan(1, 1, keeping(Duration.ofMinutes(5)), SMALL), 10, 1);
         Instant began = now();
         List<Instant> acknowledged = new ArrayList<>();
         IntStream.range(0, 70).forEach(swing -> acknowledged.addAll(putDuringAndAfterALeap()));
@@ -176,7 +176,7 @@ final class ShardDatesTest extends Story {
     }
 
     private List<Instant> putDuringAndAfterALeap() {
-        setClocks(cluster.nodes, Duration.ofSeconds(60));
+        setClocks(cluster.nodes, Duration.ofMinutes(1));
         pass(2);
         Instant during = put(0);
         setClocks(cluster.nodes, Duration.ZERO);
