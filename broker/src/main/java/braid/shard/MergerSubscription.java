@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
@@ -15,6 +16,7 @@ import braid.shard.ShardProtocol.Fencing;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ final class MergerSubscription extends OutgoingSubscription {
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
 
-    private DateNote sentDates = DateNote.NONE;
+    private @Nullable Dates sentDates;
     private boolean reading;
     private boolean answered;
     /** The stamp of the last entry that was held back. */
@@ -209,9 +211,9 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        // A replica that is behind the watch must not replace the newer note that another has sent.
-        DateNote dates = shard.closedStamp() < position.completeStamp() ? sentDates : shard.dateNote();
-        News news = new News(id(), through, pieces, epochs, heldBack, dates.equals(sentDates) ? null : dates);
+        // A replica that is behind the watch must not replace the newer dates that another has sent.
+        Dates dates = shard.closedStamp() < position.completeStamp() ? sentDates : shard.dates();
+        News news = new News(id(), through, pieces, epochs, heldBack, Objects.equals(dates, sentDates) ? null : dates);
         sentDates = dates;
         send(news, news.weight());
     }

@@ -76,8 +76,7 @@ public final class Control {
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start(shards);
         new LayoutChanger(context, catalog, editor).start();
-        new StampSync(context).start(editor);
-        new DateShifter(context, editor).start(shards);
+        new StampSync(context).start(editor, shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new NodeLifecycle(catalog, editor, surveyor).start(shards);
