@@ -86,7 +86,9 @@ final class LostCheckpoints {
     private CompletableFuture<Lag> lagOf(StreamStatus stream) {
         Cursor cursor = stream.cursor();
         if (cursor != null) {
-            return cursor.recoveries() == recoveries ? completedFuture(stream.lag()) : unsafe.get(cursor, () -> ask(cursor)).thenApply(isLost -> isLost ? MARK : stream.lag());
+            return cursor.recoveries() == recoveries
+                    ? completedFuture(stream.lag())
+                    : unsafe.get(cursor, () -> ask(cursor)).thenApply(isLost -> isLost ? MARK : stream.lag());
         }
         Feed feed = catalog.feed(stream.feed());
         if (feed == null || stream.offset() <= 0) {

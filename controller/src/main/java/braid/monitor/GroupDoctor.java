@@ -242,7 +242,9 @@ final class GroupDoctor {
     }
 
     private List<Stream> streams(Predicate<Stream> test) {
-        return progress.streams().stream().filter(stream -> !stream.isLeft() && test.test(stream)).toList();
+        return progress.streams().stream()
+                .filter(stream -> !stream.isLeft() && test.test(stream))
+                .toList();
     }
 
     private void add(Severity severity, Ailment ailment, String cause, String remedy) {

@@ -29,7 +29,11 @@ record GroupProgress(GroupSummary group, List<Stream> streams, String problem) {
                         .mapToLong(stream -> stream.status.lag().changes())
                         .sum(),
                 streams.stream().mapToLong(Stream::lagMillis).max().orElse(0),
-                streams.stream().filter(stream -> !stream.isLeft).mapToLong(Stream::expiresInMillis).min().orElse(Long.MAX_VALUE),
+                streams.stream()
+                        .filter(stream -> !stream.isLeft)
+                        .mapToLong(Stream::expiresInMillis)
+                        .min()
+                        .orElse(Long.MAX_VALUE),
                 (int) streams.stream()
                         .filter(stream -> stream.status.waiting() != null)
                         .count(),
@@ -38,6 +42,6 @@ record GroupProgress(GroupSummary group, List<Stream> streams, String problem) {
                         .filter(why -> !why.isEmpty())
                         .findFirst()
                         .orElse(problem),
-0);
+                0);
     }
 }

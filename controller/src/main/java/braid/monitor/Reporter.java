@@ -82,8 +82,7 @@ final class Reporter {
     CompletableFuture<Summary> summary() {
         return sighting.within(METRICS_AGE_MICROS)
                 .thenCompose(seen -> statusGiven(seen, METRICS_AGE_MICROS))
-                .thenCombine(
-                        lags.paced(METRICS_AGE_MICROS, METRICS_PATIENCE_MICROS), Reporter::summaryOf);
+                .thenCombine(lags.paced(METRICS_AGE_MICROS, METRICS_PATIENCE_MICROS), Reporter::summaryOf);
     }
 
     CompletableFuture<Diagnosis> diagnose() {
@@ -108,8 +107,7 @@ final class Reporter {
 
     /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
     private CompletableFuture<Overview> gatherOverview() {
-        CompletableFuture<Optional<List<MeasuredGroup>>> measuring =
-                lags.paced(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS);
+        CompletableFuture<Optional<List<MeasuredGroup>>> measuring = lags.paced(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
                 .thenCompose(earlier -> Traffic.take(remoteQueries, catalog, earlier)
                         .thenCompose(traffic -> traffic.confirms(earlier)

@@ -79,7 +79,8 @@ final class KafkaGroupDoctorTest {
         assertThat(ward.findings())
                 .noneMatch(finding -> finding.severity() == Severity.CRITICAL)
                 .anyMatch(finding -> finding.remedy().contains("--group billing --topic topic --delete-offsets"));
-        assertThat(ward.ask(new GetOverview()).groups().get(0).expiresInMillis()).isPositive();
+        assertThat(ward.ask(new GetOverview()).groups().get(0).expiresInMillis())
+                .isPositive();
     }
 
     private void commit(long offset) {

@@ -70,7 +70,13 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * @param ageMillis how long ago this was measured
      */
     public record GroupLag(
-            GroupSummary group, long changes, long millis, long expiresInMillis, int heldStreams, String problem, long ageMillis) {
+            GroupSummary group,
+            long changes,
+            long millis,
+            long expiresInMillis,
+            int heldStreams,
+            String problem,
+            long ageMillis) {
 
         public GroupLag aged(long age, String why) {
             return new GroupLag(group, changes, millis, expiresInMillis, heldStreams, why, age);

@@ -94,7 +94,8 @@ public record Numbering(int recoveries, long first, List<Long> eras, List<Long> 
         if (isInTrimmedEra(offset)) {
             return new BraidException(
                     ErrorCode.CURSOR_UNSAFE,
-                    "Offset " + offset + " has passed retention: it is from before a forced recovery or a restore, and no"
+                    "Offset " + offset
+                            + " has passed retention: it is from before a forced recovery or a restore, and no"
                             + " change of that time is kept. Reload your copy, then seek to a time or to the beginning.");
         }
         return new BraidException(
