@@ -48,6 +48,7 @@ final class Faults {
         CLOCK_STEP,
         BAD_TIME_SOURCE,
         SWINGING_CLOCKS,
+        CLOCKS_BACK_IN_AN_OUTAGE,
         STALLED_DISK,
         FULL_DISK,
         FAILED_SYNC,
@@ -279,6 +280,7 @@ final class Faults {
             case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
             case BAD_TIME_SOURCE -> misleadClocks();
             case SWINGING_CLOCKS -> swingClocks();
+            case CLOCKS_BACK_IN_AN_OUTAGE -> setClocksBackInAnOutage();
             case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
             case FULL_DISK -> until(() -> disk.fill(random.nextInt(1, 4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
@@ -377,6 +379,22 @@ final class Faults {
             swinging[0] = false;
             cluster.nodes.forEach(node -> setClock(node, Duration.ZERO));
         };
+    }
+
+    /** Cuts off most replicas of a shard or of the catalog, and sets all clocks back for good. Returns what ends the outage. */
+    Runnable setClocksBackInAnOutage() {
+        List<SimNode> replicas = cluster.replicasOf(random.nextInt(Catalog.SHARD, cluster.plan.shards()));
+        List<SimNode> absent = replicas.subList(0, Math.min(replicas.size(), 2));
+        absent.forEach(node -> network.isolate(node.host.name()));
+        long lowestMicros = cluster.nodes.stream()
+                .mapToLong(node -> node.host.loop().wallMicros())
+                .min()
+                .orElseThrow();
+        Duration offset =
+                Duration.ofMillis((lowestMicros - cluster.operatorHost.loop().wallMicros()) / 1000
+                        - random.nextLong(cluster.pick(List.of(60_000L, LONGEST_LEAP_MILLIS))));
+        cluster.nodes.forEach(node -> setClock(node, offset));
+        return () -> absent.forEach(node -> network.heal(node.host.name()));
     }
 
     private void setClock(SimNode node, Duration offset) {
