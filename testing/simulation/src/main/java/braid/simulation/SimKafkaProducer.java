@@ -57,14 +57,17 @@ final class SimKafkaProducer {
         /** Sends one batch at a time. A record keeps its epoch and its number, but a retry is cut and dated anew. */
         SARAMA("", Errors.UNKNOWN_SERVER_ERROR);
 
-        static final List<Library> OUTLASTING_LOSSES = List.of(JAVA, LIBRDKAFKA, KAFKAJS);
-
         final String software;
         final Errors fenced;
 
         Library(String software, Errors fenced) {
             this.software = software;
             this.fenced = fenced;
+        }
+
+        /** Returns what a producer from before a loss is answered. */
+        Errors afterALoss() {
+            return this == JAVA ? Errors.CLUSTER_AUTHORIZATION_FAILED : fenced;
         }
 
         boolean pipelines() {
@@ -157,7 +160,7 @@ final class SimKafkaProducer {
         return write;
     }
 
-    /** A producer without an id is a stranger to the cluster, and cannot be told of a loss. */
+    /** No error excuses a success after a lost write, since it may never have arrived. A producer without an id cannot be told. */
     void verify() {
         if (idempotent) {
             reports.verify(cluster.history.loss());
@@ -253,7 +256,6 @@ final class SimKafkaProducer {
             if (oldestHasExpired && !records.isEmpty()) {
                 failed.add(records.remove());
                 unanswered--;
-                reports.onFinalError();
             }
             oldestHasExpired = false;
             while (!records.isEmpty() && inFlight.size() < IN_FLIGHT) {
@@ -392,7 +394,6 @@ final class SimKafkaProducer {
                 failed.addAll(batch.writes);
                 refusedBatches++;
                 onRefused.accept(error);
-                reports.onFinalError();
                 goOnAfter(batch);
             }
             send();

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
 import static braid.model.Invariants.check;
 
 import braid.model.Table;
@@ -11,6 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** Writers of all three protocols that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
 final class Traffic {
+    private static final int MOST_REPLACED = 4;
     private static final int WRITERS = 2;
 
     private final SimCluster cluster;
@@ -23,6 +26,7 @@ final class Traffic {
     private final List<SimHost> clients;
     private final List<SimWriter> writers = new ArrayList<>();
     private final List<SimKafkaProducer> producers = new ArrayList<>();
+    private final Set<SimKafkaProducer> replaced = new HashSet<>();
     private final List<SimHttpWriter> overHttp = new ArrayList<>();
     private final int keys;
     /** Leaders compress, so only the other runs fill many windows. */
@@ -43,17 +47,7 @@ final class Traffic {
             addWriter();
         }
         for (int i = random.nextInt(3); i > 0; i--) {
-            Library library = cluster.pick(List.of(Library.values()));
-            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0, library);
-            producer.mayBeRefused(code -> check(
-                    (cluster.history.loss() != null && code == library.fenced) || producer.hasEarned(code),
-                    "A good batch was refused for good",
-                    code));
-            if (library == Library.LIBRDKAFKA && random.nextBoolean()) {
-                producer.lettingRecordsExpire();
-            }
-            producers.add(producer);
-            clients.add(producer.host);
+            addProducer();
         }
         for (int i = random.nextInt(3); i > 0; i--) {
             SimHttpWriter writer = new SimHttpWriter(cluster, random.nextInt(4) > 0);
@@ -123,6 +117,25 @@ final class Traffic {
     private String filler() {
         int length = random.nextInt(random.nextInt(100) == 0 ? 5_000 : 60);
         return compressible ? "v".repeat(length) : cluster.world.noise(length);
+    }
+
+    /** A program that is told of a loss makes a new producer. The old one stays at work, and must not get through. */
+    private void addProducer() {
+        Library library = cluster.pick(List.of(Library.values()));
+        SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0, library);
+        producer.mayBeRefused(code -> {
+            boolean mayBeForALoss =
+                    cluster.history.loss() != null && (code == library.afterALoss() || code == library.fenced);
+            check(mayBeForALoss || producer.hasEarned(code), "A good batch was refused for good", code);
+            if (mayBeForALoss && replaced.size() < MOST_REPLACED && replaced.add(producer)) {
+                addProducer();
+            }
+        });
+        if (library == Library.LIBRDKAFKA && random.nextBoolean()) {
+            producer.lettingRecordsExpire();
+        }
+        producers.add(producer);
+        clients.add(producer.host);
     }
 
     private void addWriter() {

@@ -22,8 +22,9 @@ import java.util.function.BiConsumer;
  * Writers of each kind that begin at any point of a {@link LossSeries} and outlive the rest of it. They write seldom, so that several
  * losses can lie between two writes.
  *
- * <p>One that wrote a lost change must get an error before its next success: in that shard for the library and HTTP, and anywhere
- * for Kafka. The library must also get none while its last write in the shard is kept.
+ * <p>One that wrote a lost change must get an error before its next success in that shard. The library must also get none while its
+ * last write in the shard is kept. A Kafka producer that wrote one must never succeed again, and one that began after the last
+ * loss must never fail.
  */
 final class Veterans {
     /** How long {@link SimHttp} may wait for a machine that is off, once for each. */
@@ -84,6 +85,7 @@ final class Veterans {
     /** An operator's command has left only the changes with these keys. */
     void onLoss(Set<String> kept) {
         for (Veteran veteran : all) {
+            veteran.hasSeenALoss = true;
             veteran.lost.clear();
             veteran.lost.putAll(veteran.acknowledged);
             veteran.lost.keySet().removeAll(kept);
@@ -122,7 +124,7 @@ final class Veterans {
 
     private Way kafka() {
         SimKafkaProducer producer = new SimKafkaProducer(
-                        cluster, true, cluster.pick(SimKafkaProducer.Library.OUTLASTING_LOSSES))
+                        cluster, true, cluster.pick(List.of(SimKafkaProducer.Library.values())))
                 .avoidingDeadNodes()
                 .mayBeRefused(error -> {});
         return (table, key) -> {
@@ -151,6 +153,7 @@ final class Veterans {
         final Map<String, Integer> acknowledged = new TreeMap<>();
 
         final Map<String, Integer> lost = new TreeMap<>();
+        boolean hasSeenALoss;
         private final Kind kind;
         private final Way way;
 
@@ -172,6 +175,8 @@ final class Veterans {
             if (outcome == Outcome.SAVED) {
                 check(untold.isEmpty(), "A writer was not told that its write was lost", kind, untold, key);
                 acknowledged.put(key, scope);
+            } else if (kind == Kind.KAFKA) {
+                check(hasSeenALoss, "A producer that began after the last loss was refused", key);
             } else if (outcome == Outcome.TOLD_OF_LOSS) {
                 check(
                         kind != Kind.LIBRARY || !untold.isEmpty() || failed.get(scope),

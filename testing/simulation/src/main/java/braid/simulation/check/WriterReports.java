@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a numbered HTTP writer or an idempotent Kafka producer has been told, up to its first final error. */
+/** What an idempotent Kafka producer has been told, or a numbered HTTP writer up to its first final error. */
 public final class WriterReports {
     private final List<Write> saved = new ArrayList<>();
     private boolean wasTold;
