@@ -1,5 +1,6 @@
 package braid.peer;
 
+import java.time.Duration;
 import static braid.model.Invariants.check;
 
 import braid.host.Loop;
@@ -15,11 +16,14 @@ public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
     private final DeliveryWaits waits = new DeliveryWaits();
     private final Tenants tenants;
-    private final DroppedProducers droppedProducers;
+    private final Incidents droppedProducers;
+    private final Incidents waitingProducers;
 
     public Counters(Loop loop) {
         this.tenants = new Tenants(loop::nowMicros);
-        this.droppedProducers = new DroppedProducers(loop::nowMicros);
+        this.droppedProducers = new Incidents(loop::nowMicros, Duration.ofHours(1));
+        this.waitingProducers = new Incidents(loop::nowMicros, Duration.ofMinutes(1));
+        add("kafka_producer_waits_total", waitingProducers::total);
         add("kafka_dropped_producers_total", droppedProducers::total);
     }
 
@@ -32,8 +36,14 @@ public final class Counters {
         return tenants;
     }
 
-    public DroppedProducers droppedProducers() {
+    /** Kafka producers with acks=0 have reported their records as sent, and cannot be told that some are not saved. */
+    public Incidents droppedProducers() {
         return droppedProducers;
+    }
+
+    /** An intake could make no room for a new Kafka producer. */
+    public Incidents waitingProducers() {
+        return waitingProducers;
     }
 
     public DeliveryWaits waits() {

@@ -26,8 +26,9 @@ final class EvictedProducers {
     private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
-    /** The newest hash is first. No record of a mark that was ever added has a timestamp above {@code latest}. */
-    private record Bucket(long[] hashes, long latest) {}
+    /** The newest hash is first. No record of a mark that was ever added has a timestamp above {@code latest}, and no such
+     * mark was used after the uptime {@code lastUse}. */
+    private record Bucket(long[] hashes, long latest, long lastUse) {}
 
     private final Shard shard;
     private final String prefix;
@@ -38,14 +39,14 @@ final class EvictedProducers {
         this.prefix = prefix;
     }
 
-    /** Notes a mark, and a timestamp that none of its records exceeds. */
-    void add(String mark, long latest) {
-        add(hashOf(mark), latest);
+    /** Notes a mark, a timestamp that none of its records exceeds, and when it was last used. */
+    void add(String mark, long latest, long usedAt) {
+        add(hashOf(mark), latest, usedAt);
     }
 
     /** Lets a batch through, until the next loss. {@code loss} is the stamp of the last one, or 0. */
     void expect(String mark, int epoch, int next, long loss) {
-        add(hashOf(mark, epoch, next, loss), 0);
+        add(hashOf(mark, epoch, next, loss), 0, 0);
     }
 
     boolean includes(String mark) {
@@ -63,6 +64,11 @@ final class EvictedProducers {
         return bucketOf(hashOf(mark)).latest;
     }
 
+    /** Returns an uptime after which a mark was not used, if that was ever added. */
+    long lastUseOf(String mark) {
+        return bucketOf(hashOf(mark)).lastUse;
+    }
+
     boolean expects(String mark, int epoch, int sequence, long loss) {
         return has(hashOf(mark, epoch, sequence, loss));
     }
@@ -72,13 +78,13 @@ final class EvictedProducers {
         changed.clear();
     }
 
-    private void add(long hash, long latest) {
+    private void add(long hash, long latest, long usedAt) {
         Bucket bucket = bucketOf(hash);
         long[] older = bucket.hashes;
         long[] hashes = new long[Math.min(older.length + 1, HASHES_PER_BUCKET)];
         hashes[0] = hash;
         System.arraycopy(older, 0, hashes, 1, hashes.length - 1);
-        changed.put(keyOf(hash), new Bucket(hashes, Math.max(bucket.latest, latest)));
+        changed.put(keyOf(hash), new Bucket(hashes, Math.max(bucket.latest, latest), Math.max(bucket.lastUse, usedAt)));
     }
 
     private boolean has(long hash) {
@@ -87,12 +93,13 @@ final class EvictedProducers {
 
     private Bucket bucketOf(long hash) {
         String key = keyOf(hash);
+        if (changed.containsKey(key)) {
+            return changed.get(key);
+        }
         Register stored = shard.registers().get(key);
-        return changed.getOrDefault(
-                key,
-                stored == null
-                        ? new Bucket(new long[0], 0)
-                        : Records.decode(Bucket.class, requireNonNull(stored.value())));
+        return stored == null
+                ? new Bucket(new long[0], 0, 0)
+                : Records.decode(Bucket.class, requireNonNull(stored.value()));
     }
 
     private String keyOf(long hash) {

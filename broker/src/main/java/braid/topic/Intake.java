@@ -64,7 +64,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
- * {@link ProducerSequences} tell the producers.
+ * {@link ProducerSequences} end the producers.
  */
 final class Intake {
     private static final String PREFIX = "intake/";
@@ -134,7 +134,7 @@ final class Intake {
 
     private final NodeContext context;
     private final Shard shard;
-    private final NewProducers newProducers;
+    private final ProducerRoster roster;
     private final Forwarder forwarder;
     private final Reserver reserver;
     private final Confirmations confirmations;
@@ -169,15 +169,15 @@ final class Intake {
     private boolean committing;
     private boolean closed;
 
-    Intake(NodeContext context, Shard shard, NewProducers newProducers, Consumer<Batch> proxy) {
+    Intake(NodeContext context, Shard shard, ProducerRoster roster, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), proxy);
         this.reserver = new Reserver(context, shard.id(), STALL_MICROS, this::onReserved);
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::planRound);
-        this.newProducers = newProducers;
-        this.producers = new ProducerSequences(context, shard, PREFIX, newProducers);
+        this.roster = roster;
+        this.producers = new ProducerSequences(context, shard, PREFIX, roster);
         this.introductions = new IntakeRegistration(context, shard.id(), this::onIntroduced);
         this.head = readHead();
         this.startedAt = context.loop().nowMicros() - head.uptime;
@@ -347,43 +347,17 @@ final class Intake {
         return behind || head.isUncounted() || context.catalog().recoveries().size() > head.recoveries;
     }
 
-    /**
-     * A round is committed with its marks before any shard gets a part of it. So even if this shard went back, the marks tell of
-     * every batch that is still saved, unless a shard has a part of a later round than the last one here.
-     */
-    private void assessLoss() {
+    /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
+    private void recordLoss() {
         List<Recovery> all = context.catalog().recoveries();
         List<Recovery> news =
                 all.stream().skip(head.recoveries).filter(this::mayBeNews).toList();
-        if (behind || news.stream().noneMatch(recovery -> recovery.concerns(shard.id()))) {
-            recordLoss(all, news, false);
-            return;
-        }
-        committing = true;
-        CompletableFuture<Boolean> lacksRounds =
-                LossJudge.mayLackRounds(context.leaders(), context.catalog(), shard.id(), head.number);
-        Futures.whenDone(
-                context.loop(),
-                Futures.within(context.loop(), STALL_MICROS, lacksRounds, true),
-                lacks -> recordLoss(all, news, lacks),
-                context.loop()::fail);
-    }
-
-    /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
-    private void recordLoss(List<Recovery> all, List<Recovery> news, boolean lacksRounds) {
         int recoveries = Math.max(head.recoveries, all.size());
         IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
-        if (behind || lacksRounds) {
-            int throughOwn = IntStream.range(0, all.size())
-                    .filter(index -> behind || all.get(index).concerns(shard.id()))
-                    .max()
-                    .orElse(-1);
-            puts.add(producers.lossOfMarks(uptime(), throughOwn + 1));
-        }
-        if (LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
-            puts.add(producers.lossOfChanges(
+        if (behind || LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
+            puts.add(producers.loss(
                     uptime(),
                     LossJudge.recoveriesThroughLastLoss(all, context.catalog().shards())));
         }
@@ -428,7 +402,7 @@ final class Intake {
         answered.forEach(each ->
                 each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
-            assessLoss();
+            recordLoss();
         } else if (isRoundDue()) {
             context.loop().execute(this::commitRound);
         } else if (isPlanDue() && waitingBytes >= ROUND_BYTES / 2) {
@@ -669,15 +643,21 @@ final class Intake {
         }
     }
 
-    /** Takes up what a predecessor's last entries have brought, and removes the last rounds of a burst. */
+    /** Takes up what a predecessor's last entries have brought, removes the last rounds of a burst, and gives up memory that is short. */
     private void tidy() {
         if (!committing && headStamp != storedHeadStamp()) {
             startOver(List.of(), moved());
         }
         findStalled();
         advance();
-        if (!committing && open.stream().allMatch(this::isSettled) && !finished.isEmpty()) {
-            commit(new ArrayList<>(), head.number, head.recoveries, List.of(), () -> {});
+        if (!committing && open.stream().allMatch(this::isSettled)) {
+            List<Put> puts = new ArrayList<>();
+            if (!shard.hasRoomForProducers()) {
+                producers.takeChanges(puts, uptime());
+            }
+            if (!puts.isEmpty() || !finished.isEmpty()) {
+                commit(puts, head.number, head.recoveries, List.of(), () -> {});
+            }
         }
     }
 
@@ -719,7 +699,7 @@ final class Intake {
         refuseAll(retry);
         committing = false;
         if (!closed) {
-            producers = new ProducerSequences(context, shard, PREFIX, newProducers);
+            producers = new ProducerSequences(context, shard, PREFIX, roster);
             load();
         }
     }

@@ -93,6 +93,9 @@ final class PinnedIntake {
     /** The loop's time at which the uptime would have been 0. */
     private long startedAt;
 
+    /** Whether the next round is made even without batches, to forget idle producers. */
+    private boolean sweeps;
+
     private boolean busy;
     private boolean closed;
 
@@ -109,6 +112,18 @@ final class PinnedIntake {
         this.writes = writes;
         this.storedProducers = storedProducers;
         this.sharedRoom = sharedRoom;
+    }
+
+    static boolean existsIn(Shard shard) {
+        return shard.registers().get(HEAD) != null;
+    }
+
+    /** An intake that nobody writes to must also give up memory that is short. */
+    void tidy() {
+        if (!shard.hasRoomForProducers()) {
+            sweeps = true;
+            advanceSoon();
+        }
     }
 
     long waitingBytes() {
@@ -163,7 +178,7 @@ final class PinnedIntake {
 
     private void advance() {
         refuseLate();
-        if (closed || waiting.isEmpty()) {
+        if (closed || (waiting.isEmpty() && !sweeps)) {
             busy = false;
         } else if (producers == null) {
             whenCommitted(shard.close(Stamps.NONE), List.of(), this::load);
@@ -192,16 +207,16 @@ final class PinnedIntake {
                 HEAD, Put.ANY, Records.encode(Head.class, new Head(uptime, Math.max(dealtWith, recoveries.size()))));
         int throughLoss = LossJudge.recoveriesThroughLastLoss(recoveries, catalog.shards());
         if (throughLoss > dealtWith) {
-            // Marks go back only together with their changes, so they still prove that a batch is not saved.
-            whenCommitted(shard.update(List.of(head, known.lossOfChanges(uptime, throughLoss))), List.of(), () -> {});
+            whenCommitted(shard.update(List.of(head, known.loss(uptime, throughLoss))), List.of(), () -> {});
             return;
         }
 
         List<Submission> taken = takeAdmitted();
-        if (taken.isEmpty()) {
+        if (taken.isEmpty() && !sweeps) {
             busy = false;
             return;
         }
+        sweeps = false;
         PinnedRound round = new PinnedRound(catalog, shard, known, uptime, expectedBytes);
         taken.forEach(each -> each.batches.forEach(batch -> each.outcomes.add(round.admit(batch))));
         ProducerMarks marks = round.finish(List.of(head));
@@ -216,6 +231,7 @@ final class PinnedIntake {
 
     /** Batches wait for a shard that is behind. A full disk may last, and must not hold up their producers' other partitions. */
     private void onNoRoom(BraidException why) {
+        sweeps = false;
         if (why.code() == ErrorCode.DISK_FULL) {
             // A batch may be a repeat, and DISK_FULL would tell its producer that it is not saved.
             Outcome unknown = new Outcome(Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())));
@@ -243,6 +259,7 @@ final class PinnedIntake {
 
     private void fail(List<Submission> inDoubt, BraidException why) {
         producers = null;
+        sweeps = false;
         List<Submission> all = new ArrayList<>(inDoubt);
         all.addAll(takeAll());
         if (why.code() == ErrorCode.TIMED_OUT) {

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Kafka's check of sequence numbers. A register holds a <em>mark</em> for each producer and partition. What a round
  * changes is kept aside until {@link #takeChanges}, to be committed together with the round.
  *
- * <p>Where it cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
+ * <p>After a restore or a forced recovery, every batch of a producer from before it is refused for good. So no lost refusal can hide
+ * the loss, and nothing that the producer had under way is saved again.
+ *
+ * <p>Where it otherwise cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
  * good. A stock client reports that, takes the next epoch, and sends the rest of its unanswered batches with new
  * numbers. It also does that by itself, after a timeout or an error in any partition. So a new epoch is fenced in turn
  * if it begins with records that may be saved, which its {@link RecordFingerprints} tell.
@@ -40,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class ProducerSequences {
     private static final String MARKS = "mark/";
     private static final String LOST_CHANGES = "lost/changes";
+
+    /** Only earlier releases wrote this, with the same meaning for producers. */
     private static final String LOST_MARKS = "lost/marks";
 
     /** As many as a producer may have in flight on one connection. */
@@ -49,7 +55,10 @@ final class ProducerSequences {
     private static final int FEW_MARKS = 1024;
     private static final int MAX_MARKS = 16_384;
     private static final long IDLE_MICROS = 86_400_000_000L;
-    private static final long SWEEP_MICROS = 10_000_000;
+    private static final long HURRIED_SWEEP_MICROS = 1_000_000;
+
+    /** How often idle producers are looked for. */
+    static final long SWEEP_MICROS = 10_000_000;
 
     /** A producer that has been silent for so long most likely has no unanswered batch. */
     static final long RETRY_MICROS = 900_000_000;
@@ -145,17 +154,20 @@ final class ProducerSequences {
     private final NodeContext context;
     private final Shard shard;
     private final String prefix;
-    private final NewProducers newProducers;
+    private final ProducerRoster roster;
     private final EvictedProducers forgotten;
     private final SequenceGaps gaps = new SequenceGaps();
     private final Map<String, Mark> changed = new LinkedHashMap<>();
     private int marks;
     private long sweptAt = -SWEEP_MICROS;
 
+    /** Whether a new producer has found no room since the last sweep. */
+    private boolean hasTurnedAway;
+
     /** Keeps its registers under a prefix. */
-    ProducerSequences(NodeContext context, Shard shard, String prefix, NewProducers newProducers) {
+    ProducerSequences(NodeContext context, Shard shard, String prefix, ProducerRoster roster) {
         this.prefix = prefix;
-        this.newProducers = newProducers;
+        this.roster = roster;
         this.context = context;
         this.shard = shard;
         this.forgotten = new EvictedProducers(shard, prefix);
@@ -167,14 +179,9 @@ final class ProducerSequences {
         return (sequence - other) << 1 < 0;
     }
 
-    /** Returns the put after which no earlier mark proves that a batch is saved. */
-    Put lossOfChanges(long now, int recoveries) {
+    /** Returns the put that ends every producer with a mark, and every other that began before so many recoveries. */
+    Put loss(long now, int recoveries) {
         return new Put(prefix + LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
-    }
-
-    /** The same, but nor does an earlier mark, or the lack of one, prove that a batch is not saved. */
-    Put lossOfMarks(long now, int recoveries) {
-        return new Put(prefix + LOST_MARKS, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
     }
 
     /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
@@ -243,8 +250,7 @@ final class ProducerSequences {
             throw fenceBlindly(key, batch, mark.fences - 1, mark.doubt(), now);
         }
         if (mark.doubt().covers(batch, context.loop().wallMicros() / 1000)) {
-            Doubt rest = mark.doubt().afterARefusal();
-            throw rest.byOwnClock() ? fenceBlindly(key, batch, 1, rest, now) : fence(key, batch, 1, rest, now);
+            throw fenceBlindly(key, batch, 1, mark.doubt().afterARefusal(), now);
         }
         // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
         RecordFingerprints traces = (sameEpoch ? mark.traces() : RecordFingerprints.NONE).with(batch, now);
@@ -265,10 +271,15 @@ final class ProducerSequences {
 
     /** Adds the puts that make the accepted batches known, and now and then those that forget idle producers. */
     void takeChanges(List<Put> puts, long now) {
-        if (now - sweptAt >= SWEEP_MICROS) {
+        if (now - sweptAt >= (hasTurnedAway ? HURRIED_SWEEP_MICROS : SWEEP_MICROS)) {
             sweptAt = now;
             gaps.dropAbandoned(now);
+            int before = marks;
             forgetIdle(puts, now);
+            if (hasTurnedAway && marks == before) {
+                context.counters().waitingProducers().add();
+            }
+            hasTurnedAway = false;
         }
         changed.forEach((key, mark) -> puts.add(new Put(key, Put.ANY, Records.encode(Mark.class, mark))));
         changed.clear();
@@ -283,50 +294,29 @@ final class ProducerSequences {
         return prefix + MARKS + table + "/" + stream + "/" + Long.toString(producer, 36);
     }
 
-    /** Returns the mark to judge a batch by, or throws if a loss has left none that can be believed. */
+    /** Returns the mark to judge a batch by, or throws if there is none that can be believed. */
     private Mark markOf(String key, ProducerBatch batch, long now) {
         if (changed.containsKey(key)) {
             return changed.get(key);
         }
         Register stored = shard.registers().get(key);
-        Register lostMarks = shard.registers().get(prefix + LOST_MARKS);
-        Register lostChanges = shard.registers().get(prefix + LOST_CHANGES);
-        if (stored == null) {
-            boolean goesOn =
-                    batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
-            if (!goesOn && lostMarks != null && beganBefore(batch.producer(), lostMarks)) {
-                throw fenceWithoutAMark(key, batch, lostMarks, now);
+        if (stored != null) {
+            if (stored.stamp() < lastLoss()) {
+                throw fromBeforeALoss();
             }
-            boolean mayHaveLost = !goesOn && lostChanges != null && beganBefore(batch.producer(), lostChanges);
-            if (!goesOn && mayBeForgotten(key, batch)) {
-                throw batch.sequence() == 0 || mayHaveLost || gaps.isLasting(key, batch, now)
-                        ? fenceForgotten(key, batch, now)
-                        : outOfTurn(batch);
-            }
-            if (mayHaveLost) {
-                // Its mark may be lost with its records here, or it may never write again to the partition that lost
-                // some.
-                throw fence(key, batch, 1, Doubt.NONE.including(batch), now);
-            }
-            return new Mark(
-                    batch.producer(),
-                    batch.epoch(),
-                    goesOn ? batch.sequence() : 0,
-                    NONE,
-                    now,
-                    0,
-                    RecordFingerprints.NONE,
-                    Doubt.NONE);
+            return markIn(stored);
         }
-        Mark mark = markIn(stored);
-        if (isAfter(lostMarks, stored)) {
-            throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
+        boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
+        if (!goesOn && beganBeforeALoss(batch.producer())) {
+            throw fromBeforeALoss();
         }
-        if (isAfter(lostChanges, stored)) {
-            Doubt doubt = mark.fences > 0 ? mark.doubt() : mark.traces().doubt();
-            throw fence(key, batch, mark.fences, doubt.including(batch), now);
+        if (!goesOn && mayBeForgotten(key, batch, now)) {
+            throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
+                    ? fenceForgotten(key, batch, now)
+                    : outOfTurn(batch);
         }
-        return mark;
+        int next = goesOn ? batch.sequence() : 0;
+        return new Mark(batch.producer(), batch.epoch(), next, NONE, now, 0, RecordFingerprints.NONE, Doubt.NONE);
     }
 
     /** Fences an epoch that begins with records that may be saved. */
@@ -378,9 +368,9 @@ final class ProducerSequences {
                 | Integer.toUnsignedLong(ChangeFormat.checksumWithoutTimestamps(batch.changes()));
     }
 
-    private boolean mayBeForgotten(String key, ProducerBatch batch) {
+    private boolean mayBeForgotten(String key, ProducerBatch batch, long now) {
         return forgotten.includes(key)
-                || (!newProducers.includes(batch.producer())
+                || (!roster.beganWithin(batch.producer(), Math.min(RETRY_MICROS, now - forgotten.lastUseOf(key)))
                         && forgotten.mayHaveIncluded(key, RecordFingerprints.firstTimestampOf(batch)));
     }
 
@@ -423,30 +413,12 @@ final class ProducerSequences {
         return fence(key, batch, traces, Math.max(fences, 1), doubt, now);
     }
 
-    /** A producer may have had five batches under way at each node. So many are refused whatever any clock says, or five if it is known not to. */
-    private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
-        int others = batchesAtOtherNodes();
-        if (batch.connection().spansNodes()) {
-            return fenceBlindly(key, batch, RECENT_BATCHES + others, Doubt.NONE, now);
-        }
-        return fenceBlindly(
-                key,
-                batch,
-                RECENT_BATCHES,
-                new Doubt(others, context.catalog().dates().millisOf(loss.stamp()), true),
-                now);
-    }
-
-    /** Its own timestamps tell a batch beyond the fifth from a new one. */
+    /** A producer may have had five batches under way at each node. Its own timestamps tell one beyond the fifth from a new one. */
     private BraidException fenceForgotten(String key, ProducerBatch batch, long now) {
         Doubt doubt = batch.connection().spansNodes()
-                ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true)
+                ? new Doubt(RECENT_BATCHES * (context.catalog().nodes() - 1), forgotten.latestOf(key))
                 : Doubt.NONE;
         return fenceBlindly(key, batch, RECENT_BATCHES, doubt, now);
-    }
-
-    private int batchesAtOtherNodes() {
-        return RECENT_BATCHES * (context.catalog().nodes() - 1);
     }
 
     /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */
@@ -488,16 +460,23 @@ final class ProducerSequences {
         return new BraidException(
                 ErrorCode.WRITER_FORGOTTEN,
                 "This batch may be saved already, in whole or in part: the producer has numbered it anew, or the cluster"
-                        + " has lost track of the producer. After a forced recovery or a restore, its last acknowledged"
-                        + " records may be gone. Later ones will be taken.");
+                        + " has forgotten the producer. Later ones will be taken.");
+    }
+
+    private static BraidException fromBeforeALoss() {
+        return new BraidException(
+                ErrorCode.FENCED,
+                "The cluster was restored or recovered by force since this producer began. Its last acknowledged records"
+                        + " may be gone, and its unanswered ones may be saved. Check them, and make a new producer.");
     }
 
     private void put(String key, Mark mark) {
         if (!changed.containsKey(key) && shard.registers().get(key) == null) {
+            hasTurnedAway |= marks >= MAX_MARKS || !shard.hasRoomForProducers();
             if (marks >= MAX_MARKS) {
                 throw new BraidException(
                         ErrorCode.OVERLOADED,
-                        "Too many Kafka producers have written in the last 15 minutes. Reuse producers, or wait.");
+                        "Too many Kafka producers are at work. Use fewer, or wait.");
             }
             if (!shard.hasRoomForProducers()) {
                 throw new BraidException(
@@ -511,27 +490,43 @@ final class ProducerSequences {
         changed.put(key, mark);
     }
 
+    /** Producers that have left go first, so that a crowd of brief ones does not push out one that is merely quiet. */
     private void forgetIdle(List<Put> puts, long now) {
-        if (marks <= FEW_MARKS) {
+        boolean lacksHeap = !shard.hasRoomForProducers();
+        int uncrowded = lacksHeap ? 0 : MAX_MARKS / 2;
+        if (marks <= Math.min(uncrowded, FEW_MARKS)) {
             return;
         }
         List<Register> oldestFirst = shard.registers().under(prefix + MARKS).stream()
                 .filter(register -> !changed.containsKey(register.key()))
                 .sorted(Comparator.comparingLong(Register::stamp))
                 .toList();
+        List<Register> staying = new ArrayList<>();
         for (Register register : oldestFirst) {
-            Mark mark = markIn(register);
-            if (marks <= FEW_MARKS || now - mark.usedAt < (marks > MAX_MARKS / 2 ? RETRY_MICROS : IDLE_MICROS)) {
+            if (marks > uncrowded && roster.hasLeft(markIn(register).traces().connection())) {
+                forget(register, puts);
+            } else {
+                staying.add(register);
+            }
+        }
+        for (Register register : staying) {
+            long idle = now - markIn(register).usedAt;
+            if (marks > uncrowded ? idle < RETRY_MICROS : marks <= FEW_MARKS || idle < IDLE_MICROS) {
                 break;
             }
-            forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000));
-            if (mark.fences == 0 && register.stamp() > lastLoss()) {
-                forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
-            }
-            puts.add(new Put(register.key(), Put.ANY, null));
-            marks--;
+            forget(register, puts);
         }
         forgotten.takeChanges(puts);
+    }
+
+    private void forget(Register register, List<Put> puts) {
+        Mark mark = markIn(register);
+        forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000), mark.usedAt);
+        if (mark.fences == 0 && register.stamp() > lastLoss()) {
+            forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
+        }
+        puts.add(new Put(register.key(), Put.ANY, null));
+        marks--;
     }
 
     private @Nullable Mark find(String key) {
@@ -539,22 +534,20 @@ final class ProducerSequences {
         return changed.getOrDefault(key, stored == null ? null : markIn(stored));
     }
 
-    private boolean beganBefore(long producer, Register loss) {
-        return ProducerIds.recoveriesBefore(producer, context.catalog()) < lossIn(loss).recoveries;
-    }
-
-    private static boolean isAfter(@Nullable Register loss, Register mark) {
-        return loss != null && loss.stamp() > mark.stamp();
+    private boolean beganBeforeALoss(long producer) {
+        return losses().anyMatch(
+                        loss -> ProducerIds.recoveriesBefore(producer, context.catalog()) < lossIn(loss).recoveries);
     }
 
     /** Returns the stamp of the entry that recorded the last loss, or 0. */
     private long lastLoss() {
+        return losses().mapToLong(Register::stamp).max().orElse(0);
+    }
+
+    private Stream<Register> losses() {
         return Stream.of(LOST_MARKS, LOST_CHANGES)
                 .map(key -> shard.registers().get(prefix + key))
-                .filter(Objects::nonNull)
-                .mapToLong(Register::stamp)
-                .max()
-                .orElse(0);
+                .filter(Objects::nonNull);
     }
 
     private static Loss lossIn(Register register) {

@@ -231,11 +231,6 @@ record RecordFingerprints(
         return after(new Refusal(batch, NO_TRACE, 0), Math.min(dropped, most) - 1, lastChecksumOf(batch));
     }
 
-    /** Returns the doubt about batches that are older than the traces, in case a client has more than five in flight. */
-    Doubt doubt() {
-        return own.length < RECENT_BATCHES || latest == NEVER ? Doubt.NONE : new Doubt(RECENT_BATCHES, latest, false);
-    }
-
     /** Earlier releases stored no timestamp. */
     long latestOr(long unknown) {
         return latest == NEVER ? unknown : latest;

@@ -21,7 +21,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 677, 842 and 873. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 677, 842, 873 and 1100. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -109,6 +109,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     /** Says that a producer has just got this id. */
     @Tag(366)
     public record ProducerBegun(long id) implements Message {}
+
+    /** Says that a producer has closed the connection with this short id, and lacks no answer. */
+    @Tag(1100)
+    public record ProducerLeft(int connection) implements Message {}
 
     /** The parts that an intake still has, in order, and for each the stamp of its round. */
     @Tag(228)

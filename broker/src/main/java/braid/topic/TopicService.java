@@ -46,26 +46,28 @@ public final class TopicService implements Shards.Observer {
     private static final long PINNED_WAITING_BYTES = 16 << 20;
 
     private final NodeContext context;
+    private final Shards shards;
     private final Proxy proxy;
-    private final NewProducers newProducers;
+    private final ProducerRoster roster;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
     private final Map<Integer, Reservations> reservations = new TreeMap<>();
     private final Map<Integer, PinnedIntake> pinnedIntakes = new TreeMap<>();
 
-    private TopicService(NodeContext context, Proxy proxy) {
+    private TopicService(NodeContext context, Shards shards, Proxy proxy) {
         this.context = context;
+        this.shards = shards;
         this.proxy = proxy;
-        this.newProducers = new NewProducers(context);
+        this.roster = new ProducerRoster(context);
     }
 
     public static void start(
             NodeContext context, Shards shards, Proxy proxy, IsolationCheck reach, Deliveries deliveries) {
-        TopicService topics = new TopicService(context, proxy);
+        TopicService topics = new TopicService(context, shards, proxy);
         shards.observe(topics);
         shards.serve(
                 Submit.class,
                 (shard, submit) -> submit.pinned()
-                        ? topics.pinnedIntakeOf(shards, shard)
+                        ? topics.pinnedIntakeOf(shard)
                                 .submit(submit.batches(), submit.token(), submit.deadline())
                         : topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
@@ -75,12 +77,13 @@ public final class TopicService implements Shards.Observer {
                                 present -> topics.intakeOf(shards.led(read.shard()))
                                         .backlogFor(read.target(), read.recoveries()),
                                 context.loop()));
-        shards.serve(Reserve.class, (shard, reserve) -> topics.reserve(shards, shard, reserve.reservation()));
+        shards.serve(Reserve.class, (shard, reserve) -> topics.reserve(shard, reserve.reservation()));
         shards.serve(
                 CheckReservation.class, (shard, check) -> topics.intakeOf(shard).check(check));
         shards.serve(
                 EraseParts.class,
                 (shard, parts) -> topics.intakeOf(shard).erase(parts).thenApply(Stamped::new));
+        context.loop().every(ProducerSequences.SWEEP_MICROS, () -> topics.pinnedIntakes.values().forEach(PinnedIntake::tidy));
         TrimNotices.start(context, shards);
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);
@@ -136,6 +139,9 @@ public final class TopicService implements Shards.Observer {
         if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);
         }
+        if (leading && PinnedIntake.existsIn(shard)) {
+            pinnedIntakeOf(shard);
+        }
     }
 
     @Override
@@ -146,7 +152,7 @@ public final class TopicService implements Shards.Observer {
         }
     }
 
-    private CompletableFuture<Stamped> reserve(Shards shards, Shard shard, Reservation reservation) {
+    private CompletableFuture<Stamped> reserve(Shard shard, Reservation reservation) {
         BraidException full = shards.lackOfRoom(shard);
         if (full != null) {
             throw full;
@@ -164,10 +170,10 @@ public final class TopicService implements Shards.Observer {
     }
 
     private Intake intakeOf(Shard shard) {
-        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, newProducers, proxy::submit));
+        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, roster, proxy::submit));
     }
 
-    private PinnedIntake pinnedIntakeOf(Shards shards, Shard shard) {
+    private PinnedIntake pinnedIntakeOf(Shard shard) {
         return pinnedIntakes.computeIfAbsent(
                 shard.id(),
                 id -> new PinnedIntake(
@@ -175,7 +181,7 @@ public final class TopicService implements Shards.Observer {
                         context.catalog(),
                         shard,
                         new MarkedWrites(shards, shard),
-                        () -> new ProducerSequences(context, shard, PinnedIntake.PREFIX, newProducers),
+                        () -> new ProducerSequences(context, shard, PinnedIntake.PREFIX, roster),
                         this::roomOfPinnedIntakes));
     }
 
@@ -195,7 +201,7 @@ public final class TopicService implements Shards.Observer {
     }
 
     private CompletableFuture<Producer> newProducer() {
-        return CompletableFuture.completedFuture(new Producer(newProducers.begin()));
+        return CompletableFuture.completedFuture(new Producer(roster.begin()));
     }
 
     private CompletableFuture<Produced> produce(Produce request) {

@@ -132,6 +132,7 @@ final class Probe {
                 tallies.tables(),
                 tallies.feeds(),
                 List.of(),
+                false,
                 false);
     }
 
@@ -168,7 +169,8 @@ final class Probe {
                 List.of(),
                 List.of(),
                 context.counters().tenants().heaviest(),
-                context.counters().droppedProducers().anyInTheLastHour());
+                context.counters().droppedProducers().anyLately(),
+ context.counters().waitingProducers().anyLately());
     }
 
     private boolean isCalm() {

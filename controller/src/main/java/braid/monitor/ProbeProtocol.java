@@ -28,6 +28,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
      * @param droppedProducers whether it has hung up on a Kafka producer with acks=0 in the last hour
+     * @param waitingProducers whether one of its intakes has had no room for a new Kafka producer in the last minute
      */
     @Tag(265)
     record Seen(
@@ -43,7 +44,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Tally> tables,
             List<Tally> feeds,
             List<Use> heaviest,
-            boolean droppedProducers)
+            boolean droppedProducers,
+            boolean waitingProducers)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a change may be trimmed from it. */

@@ -272,7 +272,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
 
     /**
      * With no refusal or {@code ALREADY_EXISTS}, every change of the batch is saved. After {@code WRITER_FORGOTTEN} any
-     * part of it may be, and the producer must go on with a higher epoch.
+     * part of it may be, and the producer must go on with a higher epoch. After {@code FENCED} it cannot go on.
      *
      * @param offset the Kafka offset of the batch's first change, if it is saved in a pinned table
      */

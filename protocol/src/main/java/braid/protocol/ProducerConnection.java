@@ -52,6 +52,10 @@ public record ProducerConnection(long id, Client client, Answered answered) {
 
     /** Returns as much of the id as is worth storing. */
     public int shortId() {
+        return shortIdOf(id);
+    }
+
+    public static int shortIdOf(long id) {
         return Long.hashCode(id);
     }
 }

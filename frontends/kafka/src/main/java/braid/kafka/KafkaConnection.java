@@ -84,6 +84,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
     final WriteScope errand;
     final WriteQueue writes;
     final ProducerHandover handover;
+    final Departure departure;
     final Login login;
     long id;
 
@@ -144,6 +145,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.errand = new WriteScope(broker.context);
         this.writes = new WriteQueue(broker.loop, errand);
         this.handover = new ProducerHandover(broker.context);
+        this.departure = new Departure(broker.context);
         this.login = login;
         this.broker = broker;
         this.channel = channel;
@@ -475,6 +477,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void onClosed() {
         hasEnded.set(true);
+        if (!refused && started.isEmpty() && waiting.isEmpty()) {
+            departure.onOrderlyClose(id);
+        }
         if (awaitsAnswersToWrites) {
             errand.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));

@@ -65,11 +65,18 @@ final class KafkaErrors {
     /**
      * Only clients that are known to report {@code INVALID_PRODUCER_EPOCH} get it. franz-go would tell its program nothing, and send
      * the batch again in a new epoch, for ever.
+     *
+     * <p>A producer from before a loss must be replaced. The name of Java's error for that misleads, but it ends the producer, and
+     * Kafka Streams stops on it. After {@code PRODUCER_FENCED}, Streams would rebalance for ever with the same producer.
      */
     static Errors ofWriting(BraidException why, Call<?> call) {
-        return why.code() == ErrorCode.WRITER_FORGOTTEN && !call.isFromJava() && !call.isFromLibrdkafka()
+        Errors error = ofWriting(why);
+        if (why.code() == ErrorCode.FENCED && call.isFromJava()) {
+            return Errors.CLUSTER_AUTHORIZATION_FAILED;
+        }
+        return error == Errors.INVALID_PRODUCER_EPOCH && !call.isFromJava() && !call.isFromLibrdkafka()
                 ? Errors.UNKNOWN_SERVER_ERROR
-                : ofWriting(why);
+                : error;
     }
 
     static Errors ofWriting(BraidException why) {
@@ -77,7 +84,7 @@ final class KafkaErrors {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_RECORD;
             case ALREADY_EXISTS -> Errors.DUPLICATE_SEQUENCE_NUMBER; // Saved long ago; the Java client reports success.
-            case WRITER_FORGOTTEN -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved; final, and the producer goes on.
+            case WRITER_FORGOTTEN, FENCED -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved, and final.
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;

@@ -57,6 +57,10 @@ final class Outbox {
                     ? new IntakeId(table.shardOf(partition), true)
                     : new IntakeId(feed.homes().get(partition) / KafkaProtocol.sectionSize(feed.shards()), false);
         }
+
+        int shardAmong(int shards) {
+            return pinned ? number : number * KafkaProtocol.sectionSize(shards);
+        }
     }
 
     private record Entry(WriteScope errand, ProducerBatch batch, CompletableFuture<Long> result) {}

@@ -249,12 +249,14 @@ final class Produce {
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
         numbered.add(asked);
+        Outbox.IntakeId intake = Outbox.IntakeId.of(table, partition);
+        call.connection().departure.onWrite(intake.shardAmong(table.shards()));
         Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
         return call.caller()
                 .outbox
                 .add(
                         call.connection().errand,
-                        Outbox.IntakeId.of(table, partition),
+                        intake,
                         new ProducerBatch(
                                 table.id(),
                                 partition,

@@ -12,13 +12,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Running producers outlive a cluster that goes back in time. */
+/** What becomes of running producers when a cluster goes back in time. */
 class ProducerRecoveryTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void producersAreToldOfLostWritesAndGoOn(boolean byForce, @TempDir Path folder) throws Exception {
+    void producersFailForGoodAfterLostWritesAndNewOnesGoOn(boolean byForce, @TempDir Path folder) throws Exception {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "1"))) {
             cluster.createTable("orders", 1);
             try (StockProducer java = Library.JAVA.open(cluster, "orders", true);
@@ -36,15 +36,18 @@ class ProducerRecoveryTest {
                 }
 
                 for (StockProducer producer : producers) {
-                    assertThat(producer.failed).containsExactly(2);
-                    assertThat(producer.saved).contains(0, 1, 7);
+                    assertThat(producer.failed).containsExactlyInAnyOrder(2, 3, 4, 5, 6, 7);
+                    assertThat(producer.saved).containsExactlyInAnyOrder(0, 1);
                 }
-                assertThat(StockProducer.valuesInOrder(cluster, "orders"))
-                        .containsExactlyInAnyOrderElementsOf(producers.stream()
-                                .flatMap(producer -> producer.saved.stream())
-                                .filter(value -> value != 1)
-                                .toList());
             }
+            for (Library library : Library.values()) {
+                try (StockProducer fresh = library.open(cluster, "orders", true)) {
+                    fresh.send("new-" + library, null);
+                    fresh.awaitReports();
+                    assertThat(fresh.saved).containsExactly(0);
+                }
+            }
+            assertThat(StockProducer.valuesInOrder(cluster, "orders")).containsExactly(0, 0, 0, 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import org.apache.kafka.common.KafkaException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -89,12 +90,16 @@ abstract class StockProducer implements AutoCloseable {
 
         @Override
         void send(String key, int value, @Nullable Integer partition) {
-            var unused = producer.send(new ProducerRecord<>(topic, partition, key, "" + value), (report, failure) -> {
-                if (failure == null && report.hasOffset()) {
-                    offsets.put(value, report.offset());
-                }
-                (failure == null ? saved : failed).add(value);
-            });
+            try {
+                var unused = producer.send(new ProducerRecord<>(topic, partition, key, "" + value), (report, failure) -> {
+                    if (failure == null && report.hasOffset()) {
+                        offsets.put(value, report.offset());
+                    }
+                    (failure == null ? saved : failed).add(value);
+                });
+            } catch (KafkaException ended) {
+                failed.add(value);
+            }
         }
 
         @Override

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.peer.NodeContext;
+import braid.topic.ProducerRoster;
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -101,6 +103,12 @@ public final class FrontendContext {
 
     public void onProducerDropped() {
         shared.node.context().counters().droppedProducers().add();
+    }
+
+    /** See {@link ProducerRoster#announceDeparture}. */
+    public void onProducerLeft(int connection, BitSet intakes) {
+        NodeContext node = shared.node.context();
+        node.loop().execute(() -> ProducerRoster.announceDeparture(node, connection, intakes));
     }
 
     public Tenants tenants() {

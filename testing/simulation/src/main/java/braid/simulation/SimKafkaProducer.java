@@ -167,13 +167,6 @@ final class SimKafkaProducer {
         }
     }
 
-    int mostFailedBatchesInAPartition() {
-        return partitions.values().stream()
-                .mapToInt(each -> each.refusedBatches)
-                .max()
-                .orElse(0);
-    }
-
     boolean isDone() {
         return unanswered == 0 || !host.isUp();
     }
@@ -215,7 +208,6 @@ final class SimKafkaProducer {
         private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
         private String node = client.anyNode();
         private int failures;
-        private int refusedBatches;
         private int epoch;
         private int nextSequence;
         private boolean oldestHasExpired;
@@ -392,7 +384,6 @@ final class SimKafkaProducer {
                 batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
-                refusedBatches++;
                 onRefused.accept(error);
                 goOnAfter(batch);
             }

@@ -19,6 +19,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** A Kafka producer whose batches a test cuts and numbers. */
 final class HandProducer {
     final SimKafkaClient client;
+    final long begunMillis;
     private final long id;
     private String frontend;
 
@@ -30,6 +31,7 @@ final class HandProducer {
     HandProducer(SimCluster cluster, SimHost host, String software, int node) {
         client = new SimKafkaClient(cluster, host);
         client.introduceAs(software);
+        begunMillis = host.loop().wallMicros() / 1000;
         frontend = SimNode.kafkaAddressOf(node);
         var request = new InitProducerIdRequestData().setTransactionalId(null);
         id = cluster.world

@@ -82,14 +82,14 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).filteredOn(value -> !value.equals("other")).containsExactly("known", "new");
     }
 
-    @ExpectedToFail
-    void andGoOnWhenThoseHaveLongBeenIdle() {
+    @Test
+    void newProducersGoOnWhenThoseThatFillTheHeapHaveLongBeenIdle() {
         fillASmallHeap();
         world.runFor(Duration.ofMinutes(16));
         assertThat(produce(0, 1, SHARDS, "known")).isEmpty();
         world.runFor(Duration.ofSeconds(1));
 
-        assertThat(produce(0, 20_000, 0, "new")).as(ExpectedToFail.SYMPTOM).isEmpty();
+        assertThat(produce(0, 20_000, 0, "new")).isEmpty();
     }
 
     private void fillASmallHeap() {
@@ -168,9 +168,10 @@ class KafkaProducersTest {
         }
         recoverFrom(followerOf(1), 1);
 
-        assertThat(produce(0, timedBatch(producer, 0, 0, 0))).contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(0, timedBatch(producer, 1, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(0, timedBatch(producer, 2, 0, 7))).isEmpty();
+        assertThat(produce(0, timedBatch(producer, 0, 0, 0))).contains(ErrorCode.FENCED);
+        assertThat(produce(0, timedBatch(producer, 1, 0, 1))).contains(ErrorCode.FENCED);
+        assertThat(produce(0, timedBatch(producer, 2, 0, 7))).contains(ErrorCode.FENCED);
+        assertThat(produce(0, timedBatch(newProducer(), 0, 0, 7))).isEmpty();
         assertThat(valuesIn(0)).containsExactly("0", "1", "2", "3", "4", "5", "6", "7");
     }
 
@@ -223,7 +224,7 @@ class KafkaProducersTest {
     }
 
     @ExpectedToFail
-    void andGetsNoErrorForANewRecord() {
+    void producerWhoseTimestampsDoNotRiseGetsNoErrorForANewRecordAfterManyConnections() {
         start(1, 3);
         for (int sent = 0; sent < 20; sent++) {
             assertThat(produce(0, via(1 + sent / 5, timedBatch(1, 0, sent, 100 + sent))))
@@ -295,7 +296,7 @@ class KafkaProducersTest {
         recoverFrom(followerOf(recoveredShard), recoveredShard);
 
         for (int epoch = 0; epoch < 200; epoch++) {
-            assertThat(produce(1, timedBatch(producer, epoch, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
+            assertThat(produce(1, timedBatch(producer, epoch, 0, 1))).contains(ErrorCode.FENCED);
         }
         assertThat(valuesIn(0)).containsExactly("1");
     }
@@ -317,7 +318,7 @@ class KafkaProducersTest {
 
         for (int epoch = 0; epoch < 12; epoch++) {
             assertThat(produce(1, timedBatch(producer, epoch, 0, first + epoch)))
-                    .contains(ErrorCode.WRITER_FORGOTTEN);
+                    .contains(ErrorCode.FENCED);
         }
         assertThat(valuesIn(0)).hasSize(12).doesNotHaveDuplicates();
     }
@@ -341,10 +342,10 @@ class KafkaProducersTest {
 
         for (int epoch = 0; epoch < 30; epoch++) {
             assertThat(produce(1, via(9, true, timedBatch(producer, epoch, 0, ahead + epoch))))
-                    .contains(ErrorCode.WRITER_FORGOTTEN);
+                    .contains(ErrorCode.FENCED);
         }
 
-        assertThat(produce(1, via(9, true, timedBatch(producer, 30, 0, ahead + 30))))
+        assertThat(produce(1, via(9, true, timedBatch(newProducer(), 0, 0, ahead + 30))))
                 .isEmpty();
         assertThat(valuesIn(0)).hasSize(1 + 30 + 1).doesNotHaveDuplicates();
     }
@@ -396,7 +397,7 @@ class KafkaProducersTest {
         recoverFrom(survivor, 1);
 
         assertThat(produce(1, newProducer(), 0, "later")).isEmpty();
-        assertThat(produce(1, producer, 4 * SHARDS, "lost")).as("a retry").contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(1, producer, 4 * SHARDS, "lost")).as("a retry").contains(ErrorCode.FENCED);
         assertThat(valuesIn(0)).containsExactly("kept", "lost", "lost", "lost", "lost", "later");
         assertThat(valuesIn(1)).containsExactly("kept", "later");
     }
@@ -423,7 +424,7 @@ class KafkaProducersTest {
         world.runFor(Duration.ofSeconds(5));
 
         assertThat(valuesIn(1)).containsExactly("newer");
-        assertThat(produce(0, producer, SHARDS, "next")).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, producer, SHARDS, "next")).contains(ErrorCode.FENCED);
     }
 
     @ParameterizedTest
@@ -441,14 +442,14 @@ class KafkaProducersTest {
         "5,1,true,JAVA",
         "6,0,true,JAVA"
     })
-    void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(
+    void aForcedRecoveryEndsBusyProducersAndNewOnesGoOnInOrder(
             long seed, int shard, boolean deposedLeaderSurvives, Library library) {
         List<SimKafkaProducer> producers = recoverUnderLoad(seed, shard, deposedLeaderSurvives, library);
 
         for (SimKafkaProducer producer : producers) {
-            assertThat(producer.failed).isNotEmpty();
-            assertWritesGoOn(producer, library == Library.JAVA && hasLostMarks(shard) ? 5 * cluster.nodes.size() : 6);
+            assertThat(writeEachKey(producer)).isSubsetOf(producer.failed);
         }
+        assertWritesGoOn(new SimKafkaProducer(cluster, true, library), 0);
         List<Change> changes = read();
         assertEachKeyInOrder(changes);
         List<Bytes> values = changes.stream().map(Change::value).toList();
@@ -458,23 +459,6 @@ class KafkaProducersTest {
                     .map(Write::value)
                     .isSubsetOf(values);
         }
-    }
-
-    /** The manual allows the next batch, five under way, five for their timestamps, and five for each node. */
-    @Test
-    void aBusyJavaProducerFailsNoMoreBatchesThanTheManualSays() {
-        List<SimKafkaProducer> producers = new ArrayList<>();
-        for (int seed = 1; seed <= 6; seed++) {
-            int shard = seed >= 3 && seed <= 5 ? 1 : 0;
-            for (SimKafkaProducer producer : recoverUnderLoad(seed, shard, seed != 2 && seed != 4, Library.JAVA)) {
-                assertWritesGoOn(producer, 5 * cluster.nodes.size());
-                producers.add(producer);
-            }
-        }
-
-        assertThat(producers)
-                .map(SimKafkaProducer::mostFailedBatchesInAPartition)
-                .allMatch(batches -> batches <= 1 + 5 + 5 + 5 * cluster.nodes.size());
     }
 
     @ParameterizedTest
@@ -631,7 +615,7 @@ class KafkaProducersTest {
 
     private SimKafkaProducer tolerantProducer(Library library) {
         return new SimKafkaProducer(cluster, true, library)
-                .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
+                .mayBeRefused(code -> assertThat(code).isIn(library.fenced, library.afterALoss()));
     }
 
     private List<SimKafkaProducer> recoverUnderLoad(
@@ -663,24 +647,23 @@ class KafkaProducersTest {
         assertWritesGoOn(producer, 6);
     }
 
-    /** Java's client may then have had five batches under way at each node, of which no trace is left. */
-    private boolean hasLostMarks(int shard) {
-        SimNode leader = cluster.leaderOf(shard).orElseThrow();
-        return SimCluster.shardOn(leader, shard).registers().get("intake/lost/marks") != null;
-    }
-
     private void assertWritesGoOn(SimKafkaProducer producer, int failures) {
         List<Write> last = List.of();
         for (int attempt = 0; attempt <= failures; attempt++) {
-            last = IntStream.range(0, KEYS)
-                    .mapToObj(key -> producer.write(orders, producer.host.name() + "-" + key, "value"))
-                    .toList();
-            cluster.await("answers", producer::isDone, producer::toString);
+            last = writeEachKey(producer);
         }
         assertThat(producer.saved).containsAll(last);
         assertThat(read())
                 .map(Change::value)
                 .containsAll(last.stream().map(Write::value).toList());
+    }
+
+    private List<Write> writeEachKey(SimKafkaProducer producer) {
+        List<Write> writes = IntStream.range(0, KEYS)
+                .mapToObj(key -> producer.write(orders, producer.host.name() + "-" + key, "value"))
+                .toList();
+        cluster.await("answers", producer::isDone, producer::toString);
+        return writes;
     }
 
     /** A write's value starts with its number. */

@@ -56,20 +56,20 @@ final class LostBatchesTest extends Story {
         recoverFrom(saveWithoutASurvivor());
         keepQuiet(forgotten);
 
-        assertThat(untilAnswered(0, 1)).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(untilAnswered(0, 1)).contains(ErrorCode.FENCED);
     }
 
     @Test
-    void aProducerIsToldOfItsLossOnceInAPartitionThatItBeginsAndANewOneIsNot() {
+    void aProducerIsToldOfItsLossInAPartitionThatItBeginsAndANewOneIsNot() {
         Table others = cluster.createTable("others", 30, "");
         recoverFrom(saveWithoutASurvivor());
 
-        assertThat(produceTo(others, producer, 0, 1)).contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produceTo(others, producer, 0, 0)).contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produceTo(others, producer, 0, 0)).as("a retry").contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produceTo(others, producer, 1, 0)).isEmpty();
+        assertThat(produceTo(others, producer, 0, 1)).contains(ErrorCode.FENCED);
+        assertThat(produceTo(others, producer, 0, 0)).contains(ErrorCode.FENCED);
+        assertThat(produceTo(others, producer, 0, 0)).as("a retry").contains(ErrorCode.FENCED);
+        assertThat(produceTo(others, producer, 1, 0)).contains(ErrorCode.FENCED);
         assertThat(produceTo(others, newProducer(), 0, 0)).isEmpty();
-        assertThat(read(ReadOptions.feed("others").untilNow())).hasSize(2);
+        assertThat(read(ReadOptions.feed("others").untilNow())).hasSize(1);
     }
 
     /** An intake that has had no batch yet learns of both recoveries at once. */
@@ -79,14 +79,17 @@ final class LostBatchesTest extends Story {
         producer = newProducer();
         recoverFrom(followerOf(1));
 
-        assertThat(produce(0, 0)).contains(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(1, 0)).isEmpty();
+        assertThat(produce(0, 0)).contains(ErrorCode.FENCED);
+        assertThat(produce(1, 0)).contains(ErrorCode.FENCED);
+        producer = newProducer();
+        assertThat(produce(0, 0)).isEmpty();
     }
 
     @Test
-    void aProducerThatWasToldGoesOnAfterItIsForgotten() {
+    void aProducerThatBeganAfterALossGoesOnAfterItIsForgotten() {
         recoverFrom(saveWithoutASurvivor());
-        assertThat(untilAnswered(0, 1)).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(untilAnswered(0, 1)).contains(ErrorCode.FENCED);
+        producer = newProducer();
         assertThat(produce(1, 0, "new")).isEmpty();
         keepQuiet(true);
 

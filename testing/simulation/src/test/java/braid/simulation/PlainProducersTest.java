@@ -36,7 +36,7 @@ final class PlainProducersTest extends Story {
 
         assertThat(valuesOf("events")).containsExactly("before", "behind");
         assertThat(sum(node ->
-                        node.node().context().counters().droppedProducers().anyInTheLastHour() ? 1 : 0))
+                        node.node().context().counters().droppedProducers().anyLately() ? 1 : 0))
                 .isOne();
     }
 

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.apache.kafka.common.protocol.Errors.UNKNOWN_SERVER_ERROR;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.NONE;
@@ -22,6 +24,7 @@ final class RecutBatchesTest extends Story {
     private HandProducer producer;
     private String topic;
     private boolean timestampsRise = true;
+    private long laterByMillis;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -41,7 +44,7 @@ final class RecutBatchesTest extends Story {
     /** The batch with "cd" got an error that is retried, and the one behind it a final one. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norIfItsLastRecordHasFailedBeforeTheOthers(boolean pinned) {
+    void aSavedBatchIsNotSavedAgainIfItsLastRecordHasFailedBeforeTheOthers(boolean pinned) {
         start(Library.LIBRDKAFKA, pinned);
         assertThat(send(0, 0, "abcde")).isEqualTo(NONE);
         producer.reconnect(1);
@@ -52,6 +55,39 @@ final class RecutBatchesTest extends Story {
         assertThat(send(3, 0, "h")).isEqualTo(NONE);
 
         assertThat(saved()).isEqualTo("abcdeh");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"aaaa, aa aa", "aba, a ba", "aabc, a a bc", "abab, a b a b", "aaa, a aad"})
+    void aSavedBatchWithEqualRecordsIsNotSavedAgainHoweverItIsCut(String batch, String pieces) {
+        start(Library.LIBRDKAFKA, true);
+        assertThat(send(0, 0, batch)).isEqualTo(NONE);
+        producer.reconnect(1);
+
+        int epoch = 1;
+        for (String piece : pieces.split(" ", -1)) {
+            assertThat(send(epoch++, 0, piece)).isEqualTo(INVALID_PRODUCER_EPOCH);
+        }
+        assertThat(send(epoch, 0, "a")).isEqualTo(NONE);
+
+        assertThat(saved()).isEqualTo(batch + "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcd", "abcde", "a bc d", "ab cde"})
+    void aRetryThatIsDatedAnewInANewEpochIsNotSavedAgain(String pieces) {
+        start(Library.SARAMA, true);
+        assertThat(send(0, 0, "abcd")).isEqualTo(NONE);
+        producer.reconnect(1);
+
+        int epoch = 1;
+        for (String piece : pieces.split(" ", -1)) {
+            laterByMillis += 1000;
+            assertThat(send(epoch++, 0, piece)).isEqualTo(UNKNOWN_SERVER_ERROR);
+        }
+        assertThat(send(epoch, 0, "f")).isEqualTo(NONE);
+
+        assertThat(saved()).isEqualTo("abcdf");
     }
 
     @Test
@@ -119,7 +155,7 @@ final class RecutBatchesTest extends Story {
     }
 
     @Test
-    void soDoesThatOfOneRecordFromTheMiddleOfABatch() {
+    void aProgramsResendOfOneRecordFromTheMiddleOfABatchGetsThrough() {
         start(Library.LIBRDKAFKA, true);
         assertThat(send(0, 0, "abcdefgh")).isEqualTo(NONE);
         producer.reconnect(1);
@@ -181,7 +217,7 @@ final class RecutBatchesTest extends Story {
 
     private PartitionProduceResponse answerTo(int epoch, int sequence, String letters) {
         SimpleRecord[] records = letters.chars()
-                .mapToObj(letter -> HandProducer.record(timestampsRise ? letter : 1, "key", Character.toString(letter)))
+                .mapToObj(letter -> HandProducer.record(laterByMillis + (timestampsRise ? letter : 1), "key", Character.toString(letter)))
                 .toArray(SimpleRecord[]::new);
         return world.await(producer.send(HandProducer.to(topic, 0, producer.numbered(epoch, sequence, records))));
     }

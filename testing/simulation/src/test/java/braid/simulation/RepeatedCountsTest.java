@@ -101,7 +101,7 @@ final class RepeatedCountsTest extends Story {
             pass(1);
             refusal = produce(producer, 1);
         }
-        assertThat(refusal).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(refusal).isEqualTo(ErrorCode.FENCED);
     }
 
     /** Both histories have one restore. */
@@ -117,7 +117,7 @@ final class RepeatedCountsTest extends Story {
         restore(backup, Duration.ZERO);
 
         assertThat(end().changes()).isZero();
-        assertThat(produce(others, producer, 0)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(others, producer, 0)).isEqualTo(ErrorCode.FENCED);
     }
 
     private @Nullable ErrorCode produce(long producer, int sequence) {

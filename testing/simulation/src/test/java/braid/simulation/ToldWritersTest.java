@@ -32,24 +32,26 @@ final class ToldWritersTest extends Story {
     private Answered answered = Answered.nothingIn(0);
 
     @Test
-    void afterARestoreAProducerFailsOnlyOnceAndForWhatIsStillSaved() {
+    void afterARestoreAProducerSavesNothingAgainAndANewOneGoesOn() {
         startProducer();
         assertThat(produce(0, 0, "unanswered", 1)).isNull();
         var backup = backUp();
         assertThat(produce(0, 1, "lost", 2)).isNull();
         restore(backup, Duration.ZERO);
 
-        assertThat(produce(0, 2, "told", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(1, 0, "unanswered", 1)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(2, 0, "new", 4)).isNull();
+        assertThat(produce(0, 2, "told", 3)).isEqualTo(ErrorCode.FENCED);
+        assertThat(produce(0, 0, "unanswered", 1)).isEqualTo(ErrorCode.FENCED);
+        assertThat(produce(1, 0, "unanswered", 1)).isEqualTo(ErrorCode.FENCED);
+        makeProducer();
+        assertThat(produce(0, 0, "new", 4)).isNull();
 
         assertThat(values()).containsExactly("unanswered", "new");
     }
 
-    /** After an error in any partition, librdkafka takes a new epoch in all, and numbers their unanswered batches anew. */
+    /** librdkafka takes a new epoch when a batch expires, and then never hears that batch's refusal. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aProducerIsToldThoughItTookANewEpochWithoutGettingTheRefusal(boolean backupHasItsMark) {
+    void aProducerIsToldHoweverManyOfItsRefusalsAreLost(boolean backupHasItsMark) {
         startProducer();
         int sequence = 0;
         if (backupHasItsMark) {
@@ -58,54 +60,31 @@ final class ToldWritersTest extends Story {
         var backup = backUp();
         assertThat(produce(0, sequence++, "lost", 2)).isNull();
         restore(backup, Duration.ZERO);
+        assertThat(produce(0, sequence, "its refusal never arrives", 3)).isEqualTo(ErrorCode.FENCED);
 
-        assertThat(produce(0, sequence, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(1, 0, "refused", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(2, 0, "new", 4)).isNull();
-    }
-
-    @ExpectedToFail
-    void alsoIfTheRefusedBatchHasExpiredMeanwhile() {
-        startProducer();
-        var backup = backUp();
-        assertThat(produce(0, 0, "lost", 2)).isNull();
-        restore(backup, Duration.ZERO);
-        assertThat(produce(0, 1, "its refusal never arrives", 3)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        connection++;
-
-        assertThat(produce(1, 0, "new", 4)).as(ExpectedToFail.SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-    }
-
-    @Test
-    void aProgramThatSendsARefusedRecordAgainWithItsTimestampGetsItSaved() {
-        startProducer();
-        restore(backUp(), Duration.ZERO);
-
-        for (int epoch = 0; epoch < 6; epoch++) {
-            assertThat(produce(epoch, 0, "again", 1)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        for (int epoch = 1; epoch < 50; epoch++) {
+            connection++;
+            assertThat(produce(epoch, 0, "new " + epoch, 3 + epoch)).isEqualTo(ErrorCode.FENCED);
         }
-        assertThat(produce(6, 0, "again", 1)).isNull();
-
-        assertThat(values()).containsExactly("again");
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(produce(50, 0, "after a restart", 100)).isEqualTo(ErrorCode.FENCED);
     }
 
-    /** kafkajs does so, and it dates its retries anew. */
+    /** kafkajs keeps its epoch, gives a refused batch's number to other records, and dates its retries anew. */
     @Test
-    void aProducerThatKeepsItsEpochGoesOnWithOtherRecordsAndSavesNoneTwice() {
+    void aProducerThatKeepsItsEpochSavesNothingAgainAfterARestore() {
         startProducer();
         assertThat(produce(0, 0, "unanswered", 1)).isNull();
         restore(backUp(), Duration.ZERO);
 
-        assertThat(produce(0, 0, "told", 2)).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(0, 0, "told", 3)).as("if the refusal was lost").isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-        assertThat(produce(0, 0, "cut again", 3)).as("while it may be lost").isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, 0, "told", 2)).isEqualTo(ErrorCode.FENCED);
         answered = new Answered(0, 0, 0, new int[] {0}, Answered.NO_NUMBER);
-        assertThat(produce(0, 0, "unanswered", 4)).isEqualTo(ErrorCode.CONFLICT);
-        assertThat(produce(0, 0, "new", 5)).isNull();
-        assertThat(produce(0, 1, "unanswered", 6)).isEqualTo(ErrorCode.CONFLICT);
-        assertThat(produce(0, 1, "newer", 7)).isNull();
+        assertThat(produce(0, 0, "unanswered", 4)).isEqualTo(ErrorCode.FENCED);
+        assertThat(produce(0, 1, "unanswered", 6)).isEqualTo(ErrorCode.FENCED);
 
-        assertThat(values()).containsExactly("unanswered", "new", "newer");
+        assertThat(values()).containsExactly("unanswered");
     }
 
     @Test
@@ -148,9 +127,10 @@ final class ToldWritersTest extends Story {
 
         assertThat(SimHttp.errorIn(call(http, newHttpWriter(http) + 1, change())))
                 .isNull();
-        assertThat(produce(1, 0, "new", 3)).isNull();
+        makeProducer();
+        assertThat(produce(0, 0, "new", 3)).isNull();
         assertThat(values()).hasSize(8 - errors.size());
-        assertThat(errors).allMatch(ErrorCode.WRITER_FORGOTTEN::equals);
+        assertThat(errors).isSubsetOf(ErrorCode.WRITER_FORGOTTEN, ErrorCode.FENCED);
         assertThat(errors.size()).as("both are told, or neither").isEven();
         assertThat(errors).as(ExpectedToFail.SYMPTOM).isEmpty();
     }
@@ -169,6 +149,10 @@ final class ToldWritersTest extends Story {
 
     private void startProducer() {
         start(3, 2, 20, 1);
+        makeProducer();
+    }
+
+    private void makeProducer() {
         producer = world.await(cluster.operator.call(new NewProducer())).id();
     }
 

@@ -17,9 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** After a loss, an idempotent Kafka producer is taken to have had five batches under way at each node, unless its name rules that out. */
+/** After a loss, an idempotent Kafka producer may have had any number of batches under way, of which its intake knows nothing. */
 final class UnknownProducersTest extends Story {
     private static final int NODES = 6;
 
@@ -30,8 +30,14 @@ final class UnknownProducersTest extends Story {
 
     /** Its old batches bear timestamps from after the recovery, as new ones would. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "another-client", "apache-kafka-java"})
-    void noBatchIsSavedAgainThoughItsClockIsAheadByTheOutage(String software) {
+    @CsvSource({
+        "'', UNKNOWN_SERVER_ERROR",
+        "another-client, UNKNOWN_SERVER_ERROR",
+        "apache-kafka-java, CLUSTER_AUTHORIZATION_FAILED",
+        "librdkafka, INVALID_PRODUCER_EPOCH",
+        "confluent-kafka-python, INVALID_PRODUCER_EPOCH"
+    })
+    void noBatchIsSavedAgainThoughItsClockIsAheadByTheOutage(String software, Errors finalError) {
         startProducer(software);
         long ahead = nowMillis() + 60_000;
         for (int sent = 0; sent < 5 * NODES; sent++) {
@@ -43,26 +49,14 @@ final class UnknownProducersTest extends Story {
         List<Errors> answers = IntStream.rangeClosed(0, 5 * NODES)
                 .mapToObj(epoch -> produce(survivor, epoch, 0, ahead + epoch))
                 .toList();
+        producer = world.await(cluster.operator.call(new NewProducer())).id();
+        assertThat(produce(survivor, 0, 0, 2)).isEqualTo(Errors.NONE);
 
         assertThat(read(ReadOptions.feed("orders").untilNow()))
                 .extracting(Change::valueText)
                 .doesNotHaveDuplicates()
                 .hasSize(1 + 5 * NODES + 1);
-        assertThat(answers).containsOnlyOnce(Errors.NONE).endsWith(Errors.NONE);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"librdkafka", "confluent-kafka-python"})
-    void librdkafkaFailsOnlyFiveNewBatches(String software) {
-        startProducer(software);
-        assertThat(produce(leaderOf(intake), 0, 0, nowMillis())).isEqualTo(Errors.NONE);
-        recover();
-        pass(5);
-
-        for (int epoch = 0; epoch < 5; epoch++) {
-            assertThat(produce(survivor, epoch, 0, nowMillis() + epoch)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
-        }
-        assertThat(produce(survivor, 5, 0, nowMillis() + 5)).isEqualTo(Errors.NONE);
+        assertThat(answers).containsOnly(finalError);
     }
 
     /** The records go to another shard than their intake's, whose survivor hears of none of them. */
