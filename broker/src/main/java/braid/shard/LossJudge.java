@@ -83,19 +83,6 @@ public final class LossJudge {
         return falseIfUnsafe(confirmAll(List.of(cursor)).thenApply(sound -> true));
     }
 
-    /**
-     * Asks every shard whether it has a part from an intake that is above the last number in that intake's own log. If none has, the
-     * intake knows of every Kafka batch that has survived.
-     */
-    public static CompletableFuture<Boolean> mayLackRounds(
-            Leaders leaders, Catalog catalog, int intake, long lastNumber) {
-        int recoveries = catalog.recoveries().size();
-        return Futures.all(IntStream.range(0, catalog.shards())
-                        .mapToObj(shard -> leaders.call(new ReadLastPart(shard, intake, recoveries)))
-                        .toList())
-                .thenApply(parts -> parts.stream().anyMatch(part -> part.number() > lastNumber));
-    }
-
     /** Returns whether the recovery with a checksum is any other than the catalog's first so many. */
     static boolean isNews(int checksum, int known, Catalog catalog) {
         int through = catalog.recoveriesThrough(checksum);
@@ -311,14 +298,6 @@ public final class LossJudge {
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
                         .thenApply(closed -> epochAt(shard, close.stamp())));
-        shards.serve(
-                ReadLastPart.class,
-                (shard, read) -> catalog.recoveries().size() < read.recoveries()
-                        ? Futures.refused(
-                                ErrorCode.UNAVAILABLE, "Shard " + shard.id() + " has not heard of a recovery yet.")
-                        : shard.closeForRecord()
-                                .thenApply(closed -> new LastPart(
-                                        shard.sessions().lastNumberOf(Batch.permanentSession(read.intake())))));
         // A reader's stamp must never become an entry's, so this entry only shows where the log ends now.
         shards.serve(
                 ReadEpoch.class,

@@ -198,17 +198,6 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(76)
     public record ReadEpoch(int shard, long stamp, long claimed) implements ToShard<Epoch> {}
 
-    /**
-     * Asks for the number of the last part that a shard has from an intake. By the answer the shard knows of so many recoveries, and
-     * so takes no more parts from before them.
-     */
-    @Tag(460)
-    public record ReadLastPart(int shard, int intake, int recoveries) implements ToShard<LastPart> {}
-
-    /** It is 0 if there is none. */
-    @Tag(461)
-    public record LastPart(long number) implements Message {}
-
     @Tag(680)
     public record JudgeNumber(int shard, CheckNumber check) implements ToShard<NumberChecked> {}
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * begins in a saved batch then has that batch's last record, lies wholly within it, or leaves it where a later batch has
  * failed first. So a batch's <em>trace</em> is a checksum of its last record, timestamp included, and its {@link Span}.
  *
+ * <p>Where a batch has equal records, the last one's checksum does not prove that its end has come, so its pieces are counted. So are
+ * those of a client that dates its retries anew, from the piece that has the batch's first record.
+ *
  * <p>A trace ends once the producer is known to have a final answer for its records. If they come after that, its program
  * has sent them again.
  *
@@ -56,10 +59,19 @@ record RecordFingerprints(
      * How many records a batch has, and the range of their timestamps. That is empty if its client never cuts a batch.
      *
      * @param lostItsEnd whether its last record has been refused for good behind others, which may yet come again
+     * @param undatedFirst 0, or if its client may date a retry anew, a checksum of its first record without the timestamp
+     * @param isRedated whether such a retry has begun, so that the producer's next records are taken for this batch's
      */
-    record Span(int records, long earliest, long millis, boolean lostItsEnd) {
+    record Span(
+            int records,
+            long earliest,
+            long millis,
+            boolean lostItsEnd,
+            boolean hasEqualRecords,
+            int undatedFirst,
+            boolean isRedated) {
         static Span whole(int records) {
-            return new Span(records, 0, -1, false);
+            return new Span(records, 0, -1, false, false, 0, false);
         }
 
         static Span of(ProducerBatch batch) {
@@ -71,7 +83,35 @@ record RecordFingerprints(
                 earliest = Math.min(earliest, timestampOf(record));
                 latest = Math.max(latest, timestampOf(record));
             }
-            return new Span(batch.count(), earliest, latest - earliest, false);
+            return new Span(batch.count(), earliest, latest - earliest, false, false, 0, false);
+        }
+
+        /** Returns what is to be kept of the span of a batch. */
+        Span toTrace(ProducerBatch batch) {
+            Client client = batch.connection().client();
+            if (client == Client.JAVA) {
+                return whole(records);
+            }
+            boolean hasEqual = records > 1 && checksumsOf(batch).size() < records;
+            int first = client == Client.OTHER ? undatedFirstOf(batch) : 0;
+            return new Span(records, earliest, millis, false, hasEqual, first, false);
+        }
+
+        Span without(int piece) {
+            return new Span(records - piece, earliest, millis, lostItsEnd, hasEqualRecords, undatedFirst, isRedated);
+        }
+
+        Span withoutItsEnd() {
+            return new Span(records, earliest, millis, true, hasEqualRecords, undatedFirst, isRedated);
+        }
+
+        Span redated() {
+            return new Span(records, earliest, millis, lostItsEnd, hasEqualRecords, undatedFirst, true);
+        }
+
+        /** Returns a batch's count of records if it leaves some of this one's to come, or else 0. */
+        int pieceOf(ProducerBatch batch) {
+            return batch.count() < records ? batch.count() : 0;
         }
 
         long latest() {
@@ -121,7 +161,7 @@ record RecordFingerprints(
 
         Span span = Span.of(batch);
         List<Span> all = allSpans();
-        all.add(batch.connection().client() == Client.JAVA ? Span.whole(batch.count()) : span);
+        all.add(span.toTrace(batch));
         int endOfEarlier = earlier.length + left.length;
         List<Span> newSpans = new ArrayList<>(all.subList(endOfEarlier - newEarlier.length, endOfEarlier));
         newSpans.addAll(all.subList(all.size() - newOwn.length, all.size()));
@@ -175,8 +215,8 @@ record RecordFingerprints(
         }
         List<Span> all = allSpans();
         Span cut = all.get(told.trace);
-        all.set(told.trace, new Span(cut.records - told.piece, cut.earliest, cut.millis, cut.lostItsEnd));
-        if (firstOf(batch).encoded().checksum() == told.first) {
+        all.set(told.trace, cut.without(told.piece));
+        if (!cut.hasEqualRecords && firstOf(batch).encoded().checksum() == told.first) {
             // What a program sends again queues behind all that its client has yet to retry.
             all.replaceAll(span -> Span.whole(span.records));
         }
@@ -187,13 +227,16 @@ record RecordFingerprints(
     @Nullable
     RecordFingerprints afterRecognising(ProducerBatch batch) {
         IntHashSet checksums = checksumsOf(batch);
+        int whole = batch.changes().checksum();
         Span span = Span.of(batch);
         List<Span> all = allSpans();
         int[] ends = lastOf(earlier, own, all.size());
         for (int trace = 0; trace < ends.length; trace++) {
-            boolean hasEnd = checksums.contains(ends[trace]);
-            if (hasEnd || all.get(trace).mayEnclose(span)) {
-                return after(new Refusal(batch, trace, hasEnd ? 0 : batch.count()), dropped, refused);
+            Span traced = all.get(trace);
+            boolean hasEnd = checksums.contains(ends[trace]) || whole == ends[trace];
+            if (hasEnd || traced.mayEnclose(span)) {
+                int piece = hasEnd && !traced.hasEqualRecords ? 0 : traced.pieceOf(batch);
+                return after(new Refusal(batch, trace, piece), dropped, refused);
             }
         }
         long first = firstTimestampOf(batch);
@@ -201,6 +244,14 @@ record RecordFingerprints(
             if (all.get(trace).mayHaveBeforeItsLast(first)) {
                 int piece = Math.min(batch.count(), all.get(trace).records - 1);
                 return after(new Refusal(batch, trace, piece), dropped, refused);
+            }
+        }
+        int undated = undatedFirstOf(batch);
+        for (int trace = 0; trace < ends.length; trace++) {
+            if (all.get(trace).isRedated || all.get(trace).undatedFirst == undated) {
+                all.subList(trace, all.size()).replaceAll(Span::redated);
+                return withTraces(own, earlier, all)
+                        .after(new Refusal(batch, trace, all.get(trace).pieceOf(batch)), dropped, refused);
             }
         }
         return checksums.contains(refused) ? after(new Refusal(batch, NO_TRACE, 0), dropped, refused) : null;
@@ -213,8 +264,7 @@ record RecordFingerprints(
         int[] ends = lastOf(earlier, own, all.size());
         for (int trace = 0; trace < ends.length; trace++) {
             if (checksums.contains(ends[trace])) {
-                Span span = all.get(trace);
-                all.set(trace, new Span(span.records, span.earliest, span.millis, true));
+                all.set(trace, all.get(trace).withoutItsEnd());
             }
         }
         return new RecordFingerprints(
@@ -269,7 +319,6 @@ record RecordFingerprints(
 
     private static IntHashSet checksumsOf(ProducerBatch batch) {
         IntHashSet checksums = new IntHashSet();
-        checksums.add(batch.changes().checksum());
         ChangeFormat record = new ChangeFormat();
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
             record.read(in);
@@ -282,6 +331,10 @@ record RecordFingerprints(
         ChangeFormat record = new ChangeFormat();
         record.read(batch.changes().reader());
         return record;
+    }
+
+    private static int undatedFirstOf(ProducerBatch batch) {
+        return ChangeFormat.checksumWithoutTimestamps(firstOf(batch).encoded());
     }
 
     private static int lastChecksumOf(ProducerBatch batch) {

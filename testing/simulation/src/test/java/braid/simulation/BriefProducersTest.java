@@ -29,9 +29,12 @@ final class BriefProducersTest extends Story {
     }
 
     @Test
-    void thoseThatHaveClosedMakeRoomAndAQuietOneIsStillKnown() {
+    void thoseThatHaveClosedMakeRoomWhileAQuietOneStaysKnownAndNoRetryIsSavedTwice() {
         HandProducer quiet = newProducer();
         assertThat(writeEverywhere(quiet)).isEqualTo(Errors.NONE);
+        HandProducer returning = newProducer();
+        assertThat(writeEverywhere(returning)).isEqualTo(Errors.NONE);
+        returning.reconnect(1);
 
         for (int made = 0; made < 4 * FITTING; made++) {
             HandProducer brief = newProducer();
@@ -41,24 +44,9 @@ final class BriefProducersTest extends Story {
         }
 
         assertThat(writeEverywhere(quiet)).as("a retry").isEqualTo(Errors.NONE);
-        assertThat(read(ReadOptions.feed("events").untilNow()).size()).isEqualTo((1 + 4 * FITTING) * PARTITIONS);
+        assertThat(writeEverywhere(returning)).as("the retry of one that seemed gone").isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+        assertThat(read(ReadOptions.feed("events").untilNow()).size()).isEqualTo((2 + 4 * FITTING) * PARTITIONS);
         assertThat(ailments()).doesNotContain(Ailment.PRODUCERS_WAITING);
-    }
-
-    @Test
-    void theRetryOfOneThatWasForgottenEarlyIsNotSavedAgain() {
-        HandProducer first = newProducer();
-        assertThat(writeEverywhere(first)).isEqualTo(Errors.NONE);
-        first.reconnect(1);
-        for (int made = 0; made < 4 * FITTING; made++) {
-            HandProducer brief = newProducer();
-            assertThat(writeEverywhere(brief)).isEqualTo(Errors.NONE);
-            brief.client.close();
-            pass(1);
-        }
-
-        assertThat(writeEverywhere(first)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
-        assertThat(read(ReadOptions.feed("events").untilNow()).size()).isEqualTo((1 + 4 * FITTING) * PARTITIONS);
     }
 
     @Test
@@ -88,13 +76,13 @@ final class BriefProducersTest extends Story {
         cluster.nodes.forEach(node -> node.host.setHeapBytes(6 << 20));
         pass(1);
         HandProducer late = newProducer();
-        var batch = HandProducer.to("orders", 0, late.numbered(0, 0, record(1, "key", "value")));
-        assertThat(world.await(late.send(batch)).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        var batch = late.numbered(0, 0, record(1, "key", "value"));
+        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
 
         world.runFor(Duration.ofMinutes(16));
         late.reconnect(0);
 
-        assertThat(world.await(late.send(batch)).errorCode()).isZero();
+        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode()).isZero();
     }
 
     private HandProducer newProducer() {
