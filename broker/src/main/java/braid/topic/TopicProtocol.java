@@ -6,8 +6,7 @@ import braid.model.PartitionSet;
 import braid.peer.ToShard;
 import braid.protocol.KafkaChecks.Delivered;
 import braid.protocol.KafkaChecks.Ends;
-import braid.protocol.KafkaChecks.Partitioner;
-import braid.protocol.KafkaChecks.PartitionerInUse;
+import braid.model.Partitioner;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
@@ -21,7 +20,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 673 to 677, 842, 873 and 1100. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362, 366, 540, 672 to 677, 842, 873 and 1100. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. A {@code client} is named on behalf of its metadata request. */
     @Tag(225)
@@ -57,10 +56,12 @@ public final class TopicProtocol implements Vocabulary.Protocol {
             @Nullable LeaderTime deadline,
             String token) implements ToShard<Produced> {}
 
-    /** Passes on a frontend's proposal for the table of this identity. */
+    /** Asks which hashes release 0.6.1 or an earlier one has taken for the table of this identity. */
     @Tag(673)
-    public record NotePartitioner(int shard, long table, Partitioner partitioner, long standingMillis, long client)
-            implements ToShard<PartitionerInUse> {}
+    public record ReadPartitioners(int shard, long table) implements ToShard<PartitionersInUse> {}
+
+    @Tag(672)
+    public record PartitionersInUse(List<Partitioner> hashes) implements Message {}
 
     @Tag(674)
     public record Reserve(int shard, Reservation reservation) implements ToShard<Stamped> {}

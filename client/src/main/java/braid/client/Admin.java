@@ -1,5 +1,8 @@
 package braid.client;
 
+import braid.model.Partitioner;
+import braid.protocol.AdminProtocol.SetPartitioner;
+import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
@@ -51,19 +54,29 @@ public final class Admin {
 
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
+    private final boolean unaligned;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null));
+        this(client, () -> CompletableFuture.completedFuture(null), false);
     }
 
-    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
+    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean unaligned) {
+        this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check);
+        return new Admin(client, check, unaligned);
+    }
+
+    /**
+     * Returns an admin whose new tables and feeds get a Kafka topic even if a key's partition there differs from that in other
+     * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
+     */
+    public Admin unaligned() {
+        return new Admin(client, stillWanted, true);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -77,7 +90,12 @@ public final class Admin {
      * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
      */
     public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams))
+        return createTable(name, partitions, delimiter, streams, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's Kafka producers must place keys. */
+    public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
                 .thenApply(Created::feed);
     }
 
@@ -89,8 +107,23 @@ public final class Admin {
      * @param partitions up to 4,096, or {@link #DEFAULT_STREAMS}
      */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true))
+        return createPinnedTable(name, partitions, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's producers must place keys. */
+    public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true, partitioner, unaligned))
                 .thenApply(Created::feed);
+    }
+
+    /** Says how a table's Kafka producers must place keys from now on. In a pinned table, saved keys stay where they are. */
+    public CompletableFuture<Feed> setPartitioner(String table, Partitioner partitioner) {
+        return once(ticket -> new SetPartitioner(ticket, table, partitioner)).thenApply(Created::feed);
+    }
+
+    /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */
+    public CompletableFuture<Feed> allowUnaligned(String feed) {
+        return once(ticket -> new AllowUnaligned(ticket, feed)).thenApply(Created::feed);
     }
 
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
@@ -99,7 +132,7 @@ public final class Admin {
 
     /** Creates a feed over the history that the tables have. With prefixes, it has only the keys that start so. */
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
-        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams))
+        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams, unaligned))
                 .thenApply(Created::feed);
     }
 

@@ -93,6 +93,8 @@ final class Rights {
                 ReadProtocol.Describe.class,
                 (token, asked) -> require(token, asked.toWrite() ? Level.WRITE : Level.SEE, asked.name()));
         byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
+        byName(AdminProtocol.SetPartitioner.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(AdminProtocol.AllowUnaligned.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
         byName(AdminProtocol.CreateFeed.class, (token, asked) -> {
             require(token, Level.ADMIN, asked.name());

@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.model.Alignment;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -64,6 +65,7 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        new TopicRules(context, catalog, editor).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -78,10 +80,10 @@ final class Definitions {
                 request -> create(
                         request.ticket(),
                         request.name(),
-                        draft -> request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request)));
+                        draft -> newTable(draft, request)));
         editor.serve(
                 CreateFeed.class,
-                request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
+                request -> create(request.ticket(), request.name(), draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
         editor.serve(DropFeed.class, request -> editor.edit(draft -> drop(draft, request.feed())));
     }
 
@@ -124,6 +126,15 @@ final class Definitions {
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
+    }
+
+    private Feed newTable(Draft draft, CreateTable request) {
+        Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
+        return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
+    }
+
+    private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param oldestKept 0, or once old layouts have been dropped, the version from which none is missing
  * @param horizons of the streams that had a hand-off between the first layout and that one
  * @param earliest what its Kafka consumers are owed when they start at the earliest offset
+ * @param keyRule that of a table's Kafka producers. Null in other feeds, in a hashed table whose partitioner is {@code AUTO}, and
+ *     in a pinned table of an earlier release until its first key
+ * @param isWithheld whether it has no Kafka topic, because a key's partition would differ from that in other topics of its size
  */
 public record Feed(
         int id,
@@ -41,7 +44,9 @@ public record Feed(
         long settled,
         long oldestKept,
         List<Horizon> horizons,
-        Earliest earliest) {
+        Earliest earliest,
+        @Nullable KeyRule keyRule,
+        boolean isWithheld) {
 
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
@@ -103,25 +108,49 @@ public record Feed(
                 0,
                 0,
                 List.of(),
-                Earliest.YOUNG);
+                Earliest.YOUNG,
+                null,
+                false);
     }
 
     public Feed withLayouts(List<Layout> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons, earliest);
+        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons, earliest, keyRule, isWithheld);
     }
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
     public Feed withSettled(long proposal, List<Integer> newHomes) {
         return new Feed(
-                id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest);
+                id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest, keyRule, isWithheld);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others, earliest);
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others, earliest, keyRule, isWithheld);
     }
 
     public Feed withEarliest(Earliest other) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, other);
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, other, keyRule, isWithheld);
+    }
+
+    public Feed withKafkaRules(@Nullable KeyRule rule, boolean withheld) {
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, earliest, rule, withheld);
+    }
+
+    /** Returns whether Kafka clients can use this feed. */
+    public boolean hasTopic() {
+        return prefixes.isEmpty() && !isWithheld;
+    }
+
+    public String whyNoTopic() {
+        return isWithheld
+                ? ("'%s' has no Kafka topic, since a key's partition there would differ from that in other topics of its size, and"
+                                + " a join by partition would miss rows. If you make no such join, run 'braid feed set %1$s --unaligned'.")
+                        .formatted(name)
+                : "'" + name + "' is a prefix feed, which has no Kafka topic.";
+    }
+
+    /** Returns the partitioner that holds now for a table's Kafka producers. */
+    public Partitioner partitioner() {
+        return keyRule == null ? Partitioner.AUTO : keyRule.inForce();
     }
 
     public boolean isTable() {

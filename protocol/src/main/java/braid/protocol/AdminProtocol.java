@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.Partitioner;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
@@ -30,17 +31,24 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * pinned} table has a partition for each stream, so one of the two numbers may be 0, or both.
      */
     @Tag(122)
-    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned)
+    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned, Partitioner partitioner, boolean unaligned)
             implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
-            this(ticket, name, partitions, delimiter, streams, false);
+            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false);
         }
     }
 
     /** Creates a feed; with 0 {@code streams}, it gets the default number. */
     @Tag(123)
-    public record CreateFeed(long ticket, String name, List<String> tables, List<String> prefixes, int streams)
+    public record CreateFeed(long ticket, String name, List<String> tables, List<String> prefixes, int streams, boolean unaligned)
             implements Request<Created> {}
+
+    @Tag(1101)
+    public record SetPartitioner(long ticket, String table, Partitioner partitioner) implements Request<Created> {}
+
+    /** Gives a table or feed the Kafka topic that was withheld from it. */
+    @Tag(1102)
+    public record AllowUnaligned(long ticket, String feed) implements Request<Created> {}
 
     @Tag(124)
     public record Created(Feed feed) implements Message {}

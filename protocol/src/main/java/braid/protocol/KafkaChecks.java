@@ -1,5 +1,7 @@
 package braid.protocol;
 
+import braid.model.Partitioner;
+import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Stamps;
@@ -9,7 +11,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the Kafka frontend asks before it starts a group or a batch, or reports an end. Tags 220 to 224, 360, 671, 672, 840, 841, 871 and 872. */
+/** What the Kafka frontend asks before it starts a group or a batch, or reports an end. Tags 220 to 224, 360, 671, 840, 841, 871 and 872. */
 public final class KafkaChecks implements Vocabulary.Protocol {
     /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
     @Tag(220)
@@ -94,23 +96,8 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     @Tag(360)
     public record Room(@Nullable Failure refusal) implements Message {}
 
-    /** The hashes by which stock clients place keys. */
-    public enum Partitioner {
-        MURMUR2,
-        CRC32,
-        FNV1A
-    }
-
-    /**
-     * Says how a producer places the keys of a pinned table, and asks how they are placed.
-     *
-     * @param standingMillis 0 if it has shown the hash. Otherwise for how long it has written steadily, with few keys that fit
-     * @param client the same on every node
-     */
+    /** Narrows a pinned table's {@link braid.model.KeyRule} by keys with these checksums, all of which fit these hashes. */
     @Tag(671)
-    public record ProposePartitioner(int table, Partitioner partitioner, long standingMillis, long client)
-            implements Request<PartitionerInUse> {}
-
-    @Tag(672)
-    public record PartitionerInUse(Partitioner partitioner) implements Message {}
+    public record ProposePartitioner(int table, long identity, List<Partitioner> fitting, List<Integer> keys)
+            implements Request<Done> {}
 }

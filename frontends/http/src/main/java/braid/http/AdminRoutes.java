@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.model.Partitioner;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -33,6 +34,7 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables", AdminRoutes::listTables);
         routes.add(POST, "/v1/tables", AdminRoutes::createTable);
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
+        routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -61,12 +63,21 @@ final class AdminRoutes {
     }
 
     private static void createTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
+        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams", "partitioner", "unaligned");
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
-        exchange.reply(
-                CREATED,
-                TableView.create(
-                        admin(exchange), body.text("name"), body.number("partitions"), partitionBy, streams(body)));
+        Partitioner partitioner = body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
+        CompletableFuture<Feed> table = TableView.create(
+                creator(exchange, body), body.text("name"), body.number("partitions"), partitionBy, streams(body), partitioner);
+        exchange.reply(CREATED, table.thenApply(TableView::of));
+    }
+
+    private static Admin creator(Exchange exchange, Body body) {
+        return body.flag("unaligned") ? admin(exchange).unaligned() : admin(exchange);
+    }
+
+    private static void setTable(Exchange exchange) throws IOException {
+        Partitioner partitioner = Partitioner.parse(new Body(exchange, "partitioner").text("partitioner"));
+        exchange.reply(OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
     }
 
     private static void showTable(Exchange exchange) {
@@ -100,8 +111,8 @@ final class AdminRoutes {
     }
 
     private static void createFeed(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "tables", "prefixes", "streams");
-        CompletableFuture<Feed> feed = admin(exchange)
+        Body body = new Body(exchange, "name", "tables", "prefixes", "streams", "unaligned");
+        CompletableFuture<Feed> feed = creator(exchange, body)
                 .createFeed(body.text("name"), body.texts("tables"), body.texts("prefixes"), streams(body));
         exchange.reply(CREATED, feed.thenApply(FeedView::of));
     }

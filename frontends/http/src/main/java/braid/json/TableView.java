@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.model.Partitioner;
 import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -7,8 +8,8 @@ import braid.model.Feed;
 import braid.model.Table;
 import java.util.concurrent.CompletableFuture;
 
-/** A table, and the number of streams of its own feed. */
-public record TableView(String name, int partitions, String partitionBy, int streams) {
+/** A table, the number of streams of its own feed, and the partitioner that holds now for its Kafka producers. */
+public record TableView(String name, int partitions, String partitionBy, int streams, String partitioner, boolean kafkaTopic) {
     /** How a table is partitioned unless a prefix is named. */
     public static final String BY_KEY = "key";
 
@@ -19,24 +20,23 @@ public record TableView(String name, int partitions, String partitionBy, int str
     public static final String BY_PRODUCER = "producer";
 
     /** Creates a table that is partitioned as a value of {@link #partitionBy} says. */
-    public static CompletableFuture<TableView> create(
-            Admin admin, String name, int partitions, String partitionBy, int streams) {
+    public static CompletableFuture<Feed> create(
+            Admin admin, String name, int partitions, String partitionBy, int streams, Partitioner partitioner) {
         if (!partitionBy.equals(BY_PRODUCER)) {
-            return admin.createTable(name, partitions, delimiterOf(partitionBy), streams)
-                    .thenApply(TableView::of);
+            return admin.createTable(name, partitions, delimiterOf(partitionBy), streams, partitioner);
         }
         if (streams != Admin.DEFAULT_STREAMS && streams != partitions) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
                     "A table that is partitioned by its producers begins with a stream for each partition. Leave out the number of streams.");
         }
-        return admin.createPinnedTable(name, partitions).thenApply(TableView::of);
+        return admin.createPinnedTable(name, partitions, partitioner);
     }
 
     public static TableView of(Feed own) {
         Table table = own.tables().get(0);
         String by = table.delimiter().isEmpty() ? BY_KEY : BY_PREFIX + table.delimiter();
-        return new TableView(table.name(), table.partitions(), table.pinned() ? BY_PRODUCER : by, own.streams());
+        return new TableView(table.name(), table.partitions(), table.pinned() ? BY_PRODUCER : by, own.streams(), own.partitioner().word(), own.hasTopic());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */

@@ -99,9 +99,8 @@ final class Caller implements Callers.Caller {
         }
         topics.remove(name);
         return describe(new Describe(name)).thenApply(feed -> {
-            if (!Topics.isTopic(feed)) {
-                throw new BraidException(
-                        ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
+            if (!feed.hasTopic()) {
+                throw new BraidException(ErrorCode.INVALID_ARGUMENT, feed.whyNoTopic());
             }
             topics.put(name, new Known(feed, loop.nowMicros(), epoch));
             return feed;

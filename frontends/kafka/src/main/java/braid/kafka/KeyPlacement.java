@@ -1,161 +1,120 @@
 package braid.kafka;
 
 import braid.link.Futures;
+
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.protocol.KafkaChecks.Partitioner;
+import braid.model.KeyRule;
+import braid.model.Partitioner;
 import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.zip.CRC32;
-import org.agrona.collections.IntHashSet;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps clients' default partitioners, which differ, from putting one key of a pinned table in two streams.
- *
- * <p>A client has <em>shown</em> a hash once so many of its keys fit it that chance is ruled out, on one connection or over
- * all. It is refused if the table's keys are placed by another.
- * A connection that has sent one key which does not fit chooses its partitions on purpose, and
- * is left alone.
+ * Holds every key to its table's {@link KeyRule}, so that clients' default partitioners, which differ, cannot put it in two
+ * partitions. A batch that rules out a hash waits until the catalog has that. One that only adds to the table's first keys does not.
  */
 final class KeyPlacement {
-    /** Keys that are placed by another rule fit a hash by a chance of one in this many. */
-    private static final double ODDS = 1 << 24;
+    private static final long RETRY_PAUSE_MICROS = 100_000;
 
-    /** A client that sends so many batches before it shows a hash has few keys, and did not just begin. */
-    private static final int STANDING_BATCHES = 32;
-
-    private static final int REMEMBERED = 1 << 13;
-    private static final long ASK_AGAIN_MICROS = 10_000_000;
-
-    /** A shard that is down must not stop the table's other partitions. */
-    private static final long PATIENCE_MICROS = 2_500_000;
-
-    private record Source(long sender, long table) {}
-
-    private record Proposal(long table, Partitioner hash, long client, boolean isShown) {}
-
-    /** The hashes that all of a connection's keys fit, or all of a client's last ones. */
-    private static final class Evidence {
-        final Set<Partitioner> fitting = EnumSet.allOf(Partitioner.class);
-        final IntHashSet keys = new IntHashSet();
-        long batches;
-        long sinceMicros;
-
-        long standingMillis(long nowMicros) {
-            return batches < STANDING_BATCHES ? 0 : (nowMicros - sinceMicros) / 1000;
-        }
-
-        boolean suffices(int partitions) {
-            return Math.pow(partitions, keys.size()) >= ODDS;
-        }
-
-        void add(List<byte[]> batch, int partitions, long nowMicros) {
-            if (batches++ == 0) {
-                sinceMicros = nowMicros;
-            }
-            for (int i = 0; i < batch.size() && !suffices(partitions); i++) {
-                keys.add(Bytes.of(batch.get(i)).checksum());
-            }
-        }
-    }
-
-    private static final class OfTable {
-        Optional<Partitioner> inUse = Optional.empty();
-        CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
-        long askAgainAt = Long.MIN_VALUE;
-        boolean isAwaited;
-    }
+    /** A table's one proposal that is under way, and the keys that have come since. */
+    private record Asking(CompletableFuture<Void> ended, Set<Integer> laterKeys) {}
 
     private final ChangeFormat change = new ChangeFormat();
-    private final Map<Source, Evidence> byConnection = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Source, Evidence> byClient = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Proposal, OfTable> byTable = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** Returns null if a batch may be saved now, or what it must wait for before it asks again. Throws if it may not be. */
+    /** By the table's identity. */
+    private final Map<Long, Asking> asking = new HashMap<>();
+
+    /**
+     * Returns null if a batch may be saved now, or what it must wait for before it asks again. Throws if it may not be.
+     *
+     * @param table as the node's catalog has it now
+     */
     @Nullable
     CompletableFuture<?> admit(Call<?> call, Feed table, int partition, Bytes changes) {
-        Evidence ofConnection =
-                remembered(byConnection, new Source(call.connection().id, table.identity()), Evidence::new);
-        Set<Partitioner> fitting = ofConnection.fitting;
-        fitting.removeIf(hash -> call.isFromJava() && hash != Partitioner.MURMUR2);
-        List<byte[]> keys = fitting.isEmpty() ? List.of() : keysIn(changes);
+        KeyRule rule = table.keyRule();
+        List<byte[]> keys = table.partitioner() == Partitioner.ANY ? List.of() : keysIn(changes);
         if (keys.isEmpty()) {
             return null;
         }
         int partitions = Topics.partitionsOf(table);
-        fitting.removeIf(hash -> !fit(keys, hash, partition, partitions));
-        Evidence ofClient = remembered(byClient, new Source(call.client(), table.identity()), Evidence::new);
-        if (Collections.disjoint(ofClient.fitting, fitting)) {
-            ofClient.keys.clear();
-            ofClient.batches = 0;
-            ofClient.fitting.addAll(fitting);
-        }
-        ofClient.fitting.retainAll(fitting);
-        if (fitting.isEmpty()) {
-            return null;
-        }
-        long now = call.broker().loop.nowMicros();
-        ofConnection.add(keys, partitions, now);
-        ofClient.add(keys, partitions, now);
-        Evidence evidence = ofConnection.suffices(partitions) ? ofConnection : ofClient;
-        if (!evidence.suffices(partitions)) {
-            long standingMillis = Math.max(ofConnection.standingMillis(now), ofClient.standingMillis(now));
-            if (standingMillis > 0) {
-                fitting.forEach(hash -> propose(call, table, hash, standingMillis));
-            }
-            return null;
-        }
-        Partitioner shown = evidence.fitting.iterator().next();
-        OfTable known = propose(call, table, shown, 0);
-        if (known.isAwaited) {
-            return known.asked;
-        }
-        Partitioner inUse = known.inUse.orElse(shown);
-        if (inUse != shown && !fit(keys, inUse, partition, partitions)) {
+        List<Partitioner> fitting = (rule == null ? Partitioner.HASHES : rule.candidates())
+                .stream()
+                        .filter(hash -> keys.stream().allMatch(key -> partitionOf(key, hash, partitions) == partition))
+                        .toList();
+        if (rule != null && rule.refuses(fitting)) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
-                    ("This producer places keys by %s, and the topic's other producers by %s. A key would lie in two"
-                                    + " partitions, and lose its order. Give all producers one partitioner, or write to a"
-                                    + " table made by 'braid table create'.")
-                            .formatted(describe(shown), describe(inUse)));
+                    ("Table '%s' places keys by %s, and a key of this batch does not belong in partition %d. Give the producer"
+                                    + " that partitioner. If it chooses partitions on purpose, run 'braid table set %1$s --partitioner any'.")
+                            .formatted(table.name(), describe(rule.candidates().get(0)), partition));
+        }
+        if (rule == null || !rule.takes(fitting)) {
+            Asking earlier = asking.get(table.identity());
+            return earlier != null ? earlier.ended : propose(call, table, fitting, checksumsOf(keys));
+        }
+        if (!rule.isFirm()) {
+            count(call, table, checksumsOf(keys));
         }
         return null;
     }
 
-    /** Batches wait for the answer only if none is fresh, and the last did not agree. */
-    private OfTable propose(Call<?> call, Feed table, Partitioner shown, long standingMillis) {
-        OfTable known = remembered(
-                byTable, new Proposal(table.identity(), shown, call.client(), standingMillis == 0), OfTable::new);
-        long now = call.broker().loop.nowMicros();
-        if (now >= known.askAgainAt) {
-            known.isAwaited = now - ASK_AGAIN_MICROS >= known.askAgainAt && !known.inUse.equals(Optional.of(shown));
-            known.askAgainAt = now + ASK_AGAIN_MICROS;
-            var answer = call.caller()
-                    .client
-                    .call(new ProposePartitioner(table.id(), shown, standingMillis, call.client()))
-                    .thenApply(found -> Optional.of(found.partitioner()));
-            known.asked = Futures.within(call.broker().loop, PATIENCE_MICROS, answer, known.inUse)
-                    .thenAccept(inUse -> {
-                        known.inUse = inUse;
-                        known.isAwaited = false;
-                    });
+    private void count(Call<?> call, Feed table, Set<Integer> keys) {
+        KeyRule rule = call.broker().context.current(table).keyRule();
+        if (rule == null || rule.isFirm() || rule.keys().containsAll(keys)) {
+            return;
         }
-        return known;
+        Asking earlier = asking.get(table.identity());
+        if (earlier == null) {
+            var unused = propose(call, table, Partitioner.HASHES, keys);
+        } else {
+            keys.stream()
+                    .takeWhile(key -> earlier.laterKeys.size() < KeyRule.FIRST_KEYS)
+                    .forEach(earlier.laterKeys::add);
+        }
+    }
+
+    /** Completes once the node's catalog has the outcome, or after a failure and a pause. It fails only if the table is lost, since later batches would pass a refused one. */
+    private CompletableFuture<Void> propose(Call<?> call, Feed table, List<Partitioner> fitting, Set<Integer> keys) {
+        Broker broker = call.broker();
+        Asking now = new Asking(new CompletableFuture<>(), new LinkedHashSet<>());
+        asking.put(table.identity(), now);
+        var unused = call.caller()
+                .client
+                .call(new ProposePartitioner(table.id(), table.identity(), fitting, List.copyOf(keys)))
+                .thenCompose(done -> broker.context.refreshCatalog())
+                .whenComplete((fresh, failure) -> {
+                    asking.remove(table.identity());
+                    if (failure == null) {
+                        count(call, table, now.laterKeys);
+                        now.ended.complete(null);
+                    } else if (Futures.isRefusal(failure, ErrorCode.NOT_FOUND)) {
+                        now.ended.completeExceptionally(failure);
+                    } else {
+                        broker.loop.schedule(RETRY_PAUSE_MICROS, () -> now.ended.complete(null));
+                    }
+                });
+        return now.ended;
+    }
+
+    private static Set<Integer> checksumsOf(List<byte[]> keys) {
+        Set<Integer> checksums = new LinkedHashSet<>();
+        for (int i = 0; i < keys.size() && checksums.size() < KeyRule.FIRST_KEYS; i++) {
+            checksums.add(Bytes.of(keys.get(i)).checksum());
+        }
+        return checksums;
     }
 
     /** librdkafka scatters empty keys, as it does missing ones. */
@@ -168,10 +127,6 @@ final class KeyPlacement {
             }
         }
         return keys;
-    }
-
-    private static boolean fit(List<byte[]> keys, Partitioner hash, int partition, int partitions) {
-        return keys.stream().allMatch(key -> partitionOf(key, hash, partitions) == partition);
     }
 
     private static int partitionOf(byte[] key, Partitioner hash, int partitions) {
@@ -189,6 +144,7 @@ final class KeyPlacement {
                 }
                 yield Math.abs(sum % partitions);
             }
+            case ANY, AUTO -> throw new IllegalArgumentException(hash + " is no hash");
         };
     }
 
@@ -197,14 +153,7 @@ final class KeyPlacement {
             case MURMUR2 -> "murmur2 (the default of Java and kafkajs; partitioner=murmur2_random in librdkafka)";
             case CRC32 -> "CRC-32 (librdkafka's default)";
             case FNV1A -> "FNV-1a (sarama's default; partitioner=fnv1a_random in librdkafka)";
+            case ANY, AUTO -> hash.word();
         };
-    }
-
-    private static <K, V> V remembered(Map<K, V> recent, K key, Supplier<V> fresh) {
-        V value = recent.computeIfAbsent(key, absent -> fresh.get());
-        if (recent.size() > REMEMBERED) {
-            recent.remove(recent.keySet().iterator().next());
-        }
-        return value;
     }
 }

@@ -207,10 +207,13 @@ final class Produce {
 
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
+        Feed current = call.broker().context.current(table);
         try {
-            return isPinned(table)
-                    ? call.broker().keyPlacement.admit(call, table, sent.partition(), decoded.changes())
-                    : call.broker().keyOrder.admit(sent, decoded.changes());
+            if (!isPinned(table) && current.keyRule() == null) {
+                return call.broker().keyOrder.admit(sent, decoded.changes());
+            }
+            CompletableFuture<?> proposal = call.broker().keyPlacement.admit(call, current, sent.partition(), decoded.changes());
+            return call.request().acks() == 0 ? null : proposal;
         } catch (BraidException disorder) {
             if (call.request().acks() != 0) {
                 throw disorder;

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.Partitioner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -109,9 +110,14 @@ final class TopicAdmin {
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .createPinnedTable(topic.name(), partitions)
+                        .createPinnedTable(topic.name(), partitions, partitionerFor(call))
                         .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
+    }
+
+    /** A copy keeps the partitions of its source, whatever chose them. */
+    private static Partitioner partitionerFor(Call<?> call) {
+        return call.isFromMirrorMaker() ? Partitioner.ANY : Partitioner.AUTO;
     }
 
     private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.model.ErrorCode;
 import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.Feed;
@@ -24,10 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** Says which topics there are, and who serves their partitions. */
 final class Topics {
     private Topics() {}
-
-    static boolean isTopic(Feed feed) {
-        return feed.prefixes().isEmpty();
-    }
 
     static int partitionsOf(Feed feed) {
         return feed.layouts().get(0).streams();
@@ -100,23 +97,26 @@ final class Topics {
                     .admin()
                     .list()
                     .thenApply(feeds ->
-                            feeds.stream().filter(Topics::isTopic).map(describe).toList());
+                            feeds.stream().filter(Feed::hasTopic).map(describe).toList());
         }
         call.requireFew(asked);
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()
-                .map(name -> topic(call.caller(), name, describe))
+                .map(name -> topic(call, name, describe))
                 .toList());
     }
 
     private static CompletableFuture<MetadataResponseTopic> topic(
-            Caller caller, String name, Function<Feed, MetadataResponseTopic> describe) {
-        return KafkaErrors.orElse(
-                caller.currentTopic(name).thenApply(describe),
-                why -> new MetadataResponseTopic()
-                        .setName(name)
-                        .setErrorCode(KafkaErrors.ofTopic(why).code()));
+            Call<?> call, String name, Function<Feed, MetadataResponseTopic> describe) {
+        return KafkaErrors.orElse(call.caller().currentTopic(name).thenApply(describe), why -> {
+            if (why.code() == ErrorCode.INVALID_ARGUMENT) {
+                call.complain("cannot use a topic: " + why.getMessage());
+            }
+            return new MetadataResponseTopic()
+                    .setName(name)
+                    .setErrorCode(KafkaErrors.ofTopic(why).code());
+        });
     }
 
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */

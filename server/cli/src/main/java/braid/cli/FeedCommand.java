@@ -64,6 +64,22 @@ final class FeedCommand {
         }
     }
 
+    /** The option without which a table or feed has no Kafka topic if that would not join with others. */
+    static final class Unaligned {
+        @Option(
+                names = "--unaligned",
+                description = "Give it a Kafka topic even if a key's partition there differs from that in other topics of its size.")
+        boolean given;
+
+        static String noteOn(Feed made) {
+            return made.isWithheld() ? "\n" + made.whyNoTopic() : "";
+        }
+
+        Admin adminOf(BraidClient client) {
+            return given ? client.admin().unaligned() : client.admin();
+        }
+    }
+
     @Command(
             name = "create",
             description = {"Create a feed.", "It copies nothing, and has the history that its tables have."},
@@ -87,13 +103,16 @@ final class FeedCommand {
         @Mixin
         Streams streams = new Streams();
 
+        @Mixin
+        Unaligned unaligned = new Unaligned();
+
         @Override
         void run(BraidClient client) {
             List<String> names = tables.stream().map(String::strip).toList();
-            Feed feed = client.await(client.admin().createFeed(name, names, prefixes, streams.count()));
+            Feed feed = client.await(unaligned.adminOf(client).createFeed(name, names, prefixes, streams.count()));
             output().print(
                             FeedView.of(feed),
-                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + ".");
+                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + "." + Unaligned.noteOn(feed));
         }
     }
 

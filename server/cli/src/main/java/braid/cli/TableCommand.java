@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.model.Partitioner;
 import braid.client.BraidClient;
 import braid.json.TableView;
 import braid.model.Feed;
@@ -15,13 +16,15 @@ import picocli.CommandLine.Parameters;
         name = "table",
         description = "Create and look at tables. Each can be read as a feed of its own name.",
         footer = {"  braid table create orders --partitions 30000", "  braid table list"},
-        subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Show.class})
+        subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Show.class, TableCommand.Change.class})
 final class TableCommand {
+    private static final String PARTITIONERS = "murmur2|crc32|fnv1a|any|auto";
+
     private static String text(List<TableView> tables) {
         return Output.table(
-                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS"),
+                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS", "PARTITIONER"),
                 tables.stream()
-                        .map(table -> List.of(table.name(), table.partitions(), table.partitionBy(), table.streams()))
+                        .map(table -> List.of(table.name(), table.partitions(), table.partitionBy(), table.streams(), table.partitioner()))
                         .toList());
     }
 
@@ -56,18 +59,51 @@ final class TableCommand {
         @Mixin
         FeedCommand.Streams streams = new FeedCommand.Streams();
 
+        @Option(
+                names = "--partitioner",
+                paramLabel = PARTITIONERS,
+                description = "The hash by which its Kafka producers must place keys. Default: auto.")
+        String partitioner = Partitioner.AUTO.word();
+
+        @Mixin
+        FeedCommand.Unaligned unaligned = new FeedCommand.Unaligned();
+
         @Override
         void run(BraidClient client) {
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
-            TableView table = client.await(TableView.create(
-                    client.admin(), name, partitions == null ? byDefault : partitions, partitionBy, streams.count()));
+            Feed own = client.await(TableView.create(
+                    unaligned.adminOf(client), name, partitions == null ? byDefault : partitions, partitionBy, streams.count(), Partitioner.parse(partitioner)));
+            TableView table = TableView.of(own);
             output().print(
                             table,
-                            "Created table %s with %s. Its own feed has %s."
+                            "Created table %s with %s. Its own feed has %s.%s"
                                     .formatted(
                                             name,
                                             Words.count(table.partitions(), "partition"),
-                                            Words.count(table.streams(), "stream")));
+                                            Words.count(table.streams(), "stream"),
+                                            FeedCommand.Unaligned.noteOn(own)));
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = {"Say by which hash a table's Kafka producers must place keys.", "In a pinned table, saved keys stay where they are."},
+            footer = "  braid table set replies --partitioner any")
+    static final class Change extends ClientCommand {
+        @Parameters(paramLabel = "TABLE", description = "Its name.")
+        String name = "";
+
+        @Option(
+                names = "--partitioner",
+                required = true,
+                paramLabel = PARTITIONERS,
+                description = "A hash; any, to check nothing; or auto, to learn it from the next keys.")
+        String partitioner = "";
+
+        @Override
+        void run(BraidClient client) {
+            TableView table = TableView.of(client.await(client.admin().setPartitioner(name, Partitioner.parse(partitioner))));
+            output().print(table, text(List.of(table)));
         }
     }
 

@@ -156,7 +156,7 @@ final class MemoryTest extends SmallHeapFixture {
     @Test
     void aFrameThatDecodesToManyObjectsIsRefusedAlone() throws IOException {
         RawSocket raw = keep(RawSocket.greeting(cluster.address(0)));
-        assertTooLarge(raw.call(new CreateFeed(1, "f", Collections.nCopies(15_000_000, ""), List.of(), 1)));
+        assertTooLarge(raw.call(new CreateFeed(1, "f", Collections.nCopies(15_000_000, ""), List.of(), 1, false)));
         assertThat(raw.call(new GetTicket())).isInstanceOf(Ticket.class);
     }
 

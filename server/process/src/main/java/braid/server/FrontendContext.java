@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.util.Map;
 import braid.peer.NodeContext;
 import braid.topic.ProducerRoster;
 import braid.catalog.Catalog;
@@ -43,6 +44,7 @@ public final class FrontendContext {
     private final EventExecutor thread;
     private final Confirmations confirmations;
     private volatile int recoveries;
+    private volatile Map<Integer, Feed> tables = Map.of();
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -51,7 +53,7 @@ public final class FrontendContext {
         this.network = network;
         this.thread = thread;
         this.confirmations = new Confirmations(shared.node.context());
-        shared.node.context().loop().execute(this::followRecoveries);
+        shared.node.context().loop().execute(this::followCatalog);
     }
 
     public Loop loop() {
@@ -135,6 +137,17 @@ public final class FrontendContext {
         return recoveries;
     }
 
+    /** Returns a table's own feed as the node's catalog has it now. One that the catalog lacks is returned as it is. */
+    public Feed current(Feed table) {
+        Feed current = tables.get(table.id());
+        return current != null && current.identity() == table.identity() ? current : table;
+    }
+
+    /** Completes on the loop once the node's catalog has all that was decided before. */
+    public CompletableFuture<?> refreshCatalog() {
+        return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
+    }
+
     /** See {@link Confirmations#confirm}. The answer comes on the loop. */
     CompletableFuture<Void> confirm(BitSet shards, int known) {
         return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
@@ -206,11 +219,14 @@ public final class FrontendContext {
                 .thenCompose(admitted -> node.monitor().metrics()));
     }
 
-    private void followRecoveries() {
+    private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        Runnable count = () -> recoveries = catalog.recoveries().size();
-        catalog.onChange(count);
-        count.run();
+        Runnable copy = () -> {
+            recoveries = catalog.recoveries().size();
+            tables = catalog.tables();
+        };
+        catalog.onChange(copy);
+        copy.run();
     }
 
     private <T> CompletableFuture<T> atNode(Supplier<CompletableFuture<T>> question) {

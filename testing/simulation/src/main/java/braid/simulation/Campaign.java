@@ -61,6 +61,7 @@ public final class Campaign {
                 RivalHistories.run(seed, story);
             } else if (seed % SEEDS_PER_SERIES == 2) {
                 GroupSetbacks.run(seed, story);
+                RivalPartitioners.run(seed, story);
             }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {

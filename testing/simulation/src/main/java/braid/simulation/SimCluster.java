@@ -160,13 +160,13 @@ final class SimCluster {
     }
 
     Table createTable(String name, int partitions, String delimiter, int streams) {
-        return remember(world.await(operator.admin().createTable(name, partitions, delimiter, streams)))
+        return remember(world.await(operator.admin().unaligned().createTable(name, partitions, delimiter, streams)))
                 .tables()
                 .get(0);
     }
 
     Feed createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
-        return remember(world.await(operator.admin().createFeed(name, tables, prefixes, streams)));
+        return remember(world.await(operator.admin().unaligned().createFeed(name, tables, prefixes, streams)));
     }
 
     /** Returns every table and feed whose making was answered. */

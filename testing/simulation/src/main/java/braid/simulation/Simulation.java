@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Partitioner;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Policy;
@@ -74,7 +75,7 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5))))
+                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
                         .tables()
                         .get(0));
         Feed changes =

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Partitioner;
 import static braid.model.Invariants.check;
 
 import braid.client.BraidClient;
@@ -58,7 +59,7 @@ final class Veterans {
         this.cluster = cluster;
         this.tables = tables;
         this.pinned = cluster.remember(
-                        cluster.world.await(cluster.operator.admin().createPinnedTable("clicks", 2)))
+                        cluster.world.await(cluster.operator.admin().createPinnedTable("clicks", 2, Partitioner.ANY)))
                 .tables()
                 .get(0);
         this.onAnswer = onAnswer;

@@ -64,22 +64,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aKeyHasTheSamePartitionInAllTopicsOfOneSize() {
-        start(3, 12, 30_000, 7);
-        Feed other = world.await(cluster.operator.admin().createTable("payments", 100, "", 7));
-        assertThat(other.streams()).isEqualTo(changes.streams());
-
-        assertThat(IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key" + i)))
-                .as(SYMPTOM)
-                .allMatch(key -> topicPartitionOf(key, changes) == topicPartitionOf(key, other));
-    }
-
-    private static int topicPartitionOf(Bytes key, Feed feed) {
-        Table table = feed.tables().get(0);
-        return feed.streamOf(PartitionIds.of(table.id(), table.partitionOf(key)), 0);
-    }
-
-    @ExpectedToFail
     void theRetentionCanBeLoweredThoughNoJournalHasRoom() {
         start(3, 2, 20, 1);
         cluster.nodes.forEach(node -> node.host.disk().fill(0));

@@ -1,160 +1,219 @@
 package braid.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static braid.simulation.StockHash.CUSTOM;
+import static braid.simulation.StockHash.JAVA;
+import static braid.simulation.StockHash.LIBRDKAFKA;
+import static braid.simulation.StockHash.SARAMA;
+import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
+import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.simulation.SimCluster.Plan;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.model.ErrorCode;
+import braid.model.KeyRule;
+import braid.model.Partitioner;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
 import braid.simulation.SimKafkaProducer.Library;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Clients' default partitioners differ, and would put a key of a pinned table in two streams. */
+/** Clients' default partitioners differ, and would put a key in two Kafka partitions. */
 final class PartitionersTest extends Story {
     private static final int PARTITIONS = 4;
     private static final List<String> KEYS =
             IntStream.range(0, 200).mapToObj(number -> "order-" + number).toList();
 
+    /** No two of the hashes agree on its partition. */
+    private static final List<String> CONTESTED = KEYS.stream()
+            .filter(key -> List.of(JAVA, LIBRDKAFKA, SARAMA).stream().map(hash -> hash.partitionOf(key, PARTITIONS)).distinct().count() == 3)
+            .limit(1)
+            .toList();
+
+    private String topic = "events";
+
     @BeforeEach
-    void startWithJavasKeys() {
-        start(new Plan(3, 2, keeping(Duration.ofMinutes(2)), tuning(1 << 20, 4, 64 << 10, 1 << 20)), 20, 1);
-        world.await(cluster.operator.admin().createPinnedTable("events", PARTITIONS));
-        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
+    void start() {
+        start(6, 2, 20, 1);
+        world.await(cluster.operator.admin().createPinnedTable(topic, PARTITIONS));
+    }
+
+    @Test
+    void anotherHashIsRefusedFromItsFirstKey() {
+        assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
+        pass(1);
+
+        assertThat(write(1, CONTESTED, LIBRDKAFKA)).containsOnly(INVALID_RECORD);
+        assertThat(write(2, KEYS, CUSTOM)).containsOnly(INVALID_RECORD);
+        assertThat(partitioner()).isEqualTo(Partitioner.MURMUR2);
     }
 
     @Test
     void anotherHashIsRefusedOnEveryNodeAndAfterARestart() {
+        assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
         restartAll();
 
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
-        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::murmur2))
-                .containsOnly(Errors.NONE);
+        for (SimNode node : cluster.nodes) {
+            assertThat(write(node.id(), CONTESTED, LIBRDKAFKA)).containsOnly(INVALID_RECORD);
+            assertThat(write(node.id(), KEYS, JAVA)).containsOnly(NONE);
+        }
     }
 
     @Test
-    void partitionsThatAreChosenOnPurposeAreKept() {
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, key -> key[key.length - 1]))
-                .containsOnly(Errors.NONE);
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS.subList(0, 3), PartitionersTest::crc32))
-                .as("a few that fit by chance")
-                .containsOnly(Errors.NONE);
-    }
-
-    @Test
-    void anotherHashIsTakenOnlyOnceTheFirstsRecordsHavePassedRetention() {
-        pass(100);
-        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
-        pass(100);
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
-        pass(50);
-
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
-    }
-
-    @Test
-    void aStandingProducerOfFewKeysIsNotLockedOutByALaterOne() {
-        pass(150);
-        HandProducer standing = writeFewKeysOften();
-        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
-
-        assertThat(write(standing, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
-        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::crc32))
-                .as("after it has moved to another node")
-                .containsOnly(Errors.NONE);
-    }
-
-    @Test
-    void norIfAllNodesRestartInBetween() {
-        pass(150);
-        HandProducer standing = writeFewKeysOften();
-        assertThat(write(Library.JAVA, 0, KEYS, PartitionersTest::murmur2)).containsOnly(Errors.NONE);
-        restartAll();
-        standing.reconnect(2);
-
-        assertThat(write(Library.LIBRDKAFKA, 2, KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
-        assertThat(write(standing, KEYS, PartitionersTest::crc32)).containsOnly(Errors.NONE);
-    }
-
-    @Test
-    void aProducerIsRefusedThoughItTakesTurnsWithAnotherOfItsName() {
-        HandProducer right = new HandProducer(cluster, Library.LIBRDKAFKA.software, 1);
-        HandProducer wrong = new HandProducer(cluster, right.client.host, Library.LIBRDKAFKA.software, 1);
-        List<Errors> answers = new ArrayList<>();
-
-        for (String key : KEYS.subList(0, 30)) {
-            assertThat(write(right, List.of(key), PartitionersTest::murmur2)).containsOnly(Errors.NONE);
-            answers.addAll(write(wrong, List.of(key), PartitionersTest::crc32));
+    void theFirstKeysCountOverAllNodesProducersAndRestarts() {
+        for (int key = 0; key < KeyRule.FIRST_KEYS; key++) {
+            assertThat(partitioner()).isEqualTo(Partitioner.AUTO);
+            assertThat(write(key % 6, KEYS.subList(key, key + 1), SARAMA)).containsOnly(NONE);
+            pass(1);
+            if (key == 10) {
+                restartAll();
+            }
         }
 
-        assertThat(answers).contains(Errors.INVALID_RECORD);
-    }
-
-    @ExpectedToFail
-    void anotherHashIsRefusedFromItsFirstKey() {
-        assertThat(write(Library.LIBRDKAFKA, 1, KEYS.subList(0, 11), PartitionersTest::crc32))
-                .as(ExpectedToFail.SYMPTOM)
-                .contains(Errors.INVALID_RECORD);
+        assertThat(partitioner()).isEqualTo(Partitioner.FNV1A);
     }
 
     @Test
-    void butIsRefusedIfItCameSecond() {
-        pass(1);
+    void partitionsThatAreChosenOnPurposeFromTheStartAreKeptAndTheDoctorNamesTheTable() {
+        assertThat(write(1, KEYS, CUSTOM)).containsOnly(NONE);
+        assertThat(write(2, KEYS, JAVA)).containsOnly(NONE);
+        assertThat(write(3, KEYS, LIBRDKAFKA)).containsOnly(NONE);
+        assertThat(ailments()).contains(Ailment.PARTITIONER_UNKNOWN);
 
-        assertThat(write(writeFewKeysOften(), KEYS, PartitionersTest::crc32)).containsOnly(Errors.INVALID_RECORD);
+        declare(Partitioner.ANY);
+        pass(10);
+
+        assertThat(ailments()).doesNotContain(Ailment.PARTITIONER_UNKNOWN);
+    }
+
+    @Test
+    void aProducerOfFewKeysIsNotLockedOutByALaterOne() {
+        assertThat(write(1, KEYS.subList(0, 8), LIBRDKAFKA)).containsOnly(NONE);
+        assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
+        restartAll();
+
+        assertThat(write(2, KEYS, LIBRDKAFKA)).containsOnly(NONE);
+        assertThat(ailments()).contains(Ailment.PARTITIONER_UNKNOWN);
+    }
+
+    @Test
+    void aDeclaredPartitionerHoldsFromTheTablesFirstKeyUntilAnotherIsDeclared() {
+        declare(Partitioner.CRC32);
+        assertThat(write(0, CONTESTED, JAVA)).containsOnly(INVALID_RECORD);
+        assertThat(write(0, KEYS, LIBRDKAFKA)).containsOnly(NONE);
+
+        declare(Partitioner.MURMUR2);
+
+        assertThat(write(0, CONTESTED, LIBRDKAFKA)).containsOnly(INVALID_RECORD);
+        assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
+        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(cluster.operator.admin().setPartitioner("changes", Partitioner.ANY)));
+    }
+
+    @Test
+    void emptyKeysGoAnywhere() {
+        declare(Partitioner.MURMUR2);
+
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            assertThat(world.await(send(producerAt(0), partition, 1, "", "value"))).isEqualTo(NONE);
+        }
+    }
+
+    /** No node sees both records, so only the declared hash can tell that the late one is misplaced. */
+    @Test
+    void aKeyOfAHashedTableWithADeclaredPartitionerEndsOnItsLastValue() {
+        topic = "hashed";
+        world.await(cluster.operator.admin().createTable(topic, 100, "", PARTITIONS, Partitioner.MURMUR2));
+        int home = JAVA.partitionOf("key", PARTITIONS);
+
+        assertThat(world.await(send(producerAt(0), home, 2_000, "key", "shipped"))).isEqualTo(NONE);
+        assertThat(world.await(send(producerAt(1), (home + 1) % PARTITIONS, 1_000, "key", "placed"))).isEqualTo(INVALID_RECORD);
+
+        assertThat(read(ReadOptions.feed(topic).untilNow())).map(Change::valueText).containsExactly("shipped");
+    }
+
+    @Test
+    void withoutTheCatalogOnlyAKeyThatRulesOutAHashWaits() {
+        assertThat(write(0, CONTESTED, JAVA)).containsOnly(NONE);
+        world.await(cluster.operator.admin().createPinnedTable("untouched", PARTITIONS));
+        var table = world.await(cluster.operator.describe(topic)).tables().get(0);
+        List<SimNode> down = cluster.replicasOf(-1).subList(0, 2);
+        String key = KEYS.stream()
+                .filter(each -> !CONTESTED.contains(each))
+                .filter(each -> !cluster.replicasOf(table.shardOf(JAVA.partitionOf(each, PARTITIONS))).containsAll(down))
+                .findFirst()
+                .orElseThrow();
+        int node = cluster.replicasOf(table.shardOf(JAVA.partitionOf(key, PARTITIONS))).get(0).id();
+        pass(1);
+        down.forEach(each -> each.host.crash());
+        pass(3);
+        HandProducer producer = producerAt(node);
+        producer.client.patiently();
+
+        assertThat(world.await(send(producer, JAVA.partitionOf(key, PARTITIONS), 1, key, "new"))).isEqualTo(NONE);
+        topic = "untouched";
+        var first = send(producer, JAVA.partitionOf(CONTESTED.get(0), PARTITIONS), 1, CONTESTED.get(0), "first");
+        pass(12);
+        assertThat(first).isNotDone();
+        down.forEach(SimNode::restart);
+
+        assertThat(world.await(first)).isEqualTo(NONE);
     }
 
     private void restartAll() {
+        pass(1);
         cluster.nodes.forEach(node -> node.host.crash());
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
         pass(2);
     }
 
-    private HandProducer writeFewKeysOften() {
-        HandProducer producer = new HandProducer(cluster, Library.LIBRDKAFKA.software, 1);
-        for (int round = 0; round < 40; round++) {
-            assertThat(write(producer, KEYS.subList(0, 8), PartitionersTest::crc32))
-                    .containsOnly(Errors.NONE);
-        }
+    private void declare(Partitioner partitioner) {
+        world.await(cluster.operator.admin().setPartitioner(topic, partitioner));
         pass(1);
-        return producer;
     }
 
-    private List<Errors> write(Library library, int node, List<String> keys, ToLongFunction<byte[]> hash) {
-        return write(new HandProducer(cluster, library.software, node), keys, hash);
+    private Partitioner partitioner() {
+        return world.await(cluster.operator.describe(topic)).partitioner();
     }
 
-    private List<Errors> write(HandProducer producer, List<String> keys, ToLongFunction<byte[]> hash) {
+    private List<Ailment> ailments() {
+        return world.await(cluster.operator.call(new Diagnose())).findings().stream().map(Finding::ailment).toList();
+    }
+
+    private HandProducer producerAt(int node) {
+        return new HandProducer(cluster, Library.LIBRDKAFKA.software, node);
+    }
+
+    /** Returns the answer for each partition that has any of the keys. */
+    private List<Errors> write(int node, List<String> keys, StockHash hash) {
+        HandProducer producer = producerAt(node);
         return IntStream.range(0, PARTITIONS)
                 .boxed()
                 .<Errors>mapMulti((partition, answers) -> {
                     SimpleRecord[] records = keys.stream()
-                            .filter(key -> hash.applyAsLong(key.getBytes(UTF_8)) % PARTITIONS == partition)
+                            .filter(key -> hash.partitionOf(key, PARTITIONS) == partition)
                             .map(key -> HandProducer.record(1, key, "value"))
                             .toArray(SimpleRecord[]::new);
                     if (records.length > 0) {
-                        var answer = producer.send(HandProducer.to("events", partition, HandProducer.plain(records)));
-                        answers.accept(Errors.forCode(world.await(answer).errorCode()));
+                        answers.accept(world.await(send(producer, partition, records)));
                     }
                 })
                 .toList();
     }
 
-    private static long murmur2(byte[] key) {
-        return Utils.toPositive(Utils.murmur2(key));
+    private CompletableFuture<Errors> send(HandProducer producer, int partition, long timestamp, String key, String value) {
+        return send(producer, partition, HandProducer.record(timestamp, key, value));
     }
 
-    private static long crc32(byte[] key) {
-        CRC32 checksum = new CRC32();
-        checksum.update(key);
-        return checksum.getValue();
+    private CompletableFuture<Errors> send(HandProducer producer, int partition, SimpleRecord... records) {
+        return producer.send(HandProducer.to(topic, partition, HandProducer.plain(records)))
+                .thenApply(answer -> Errors.forCode(answer.errorCode()));
     }
 }

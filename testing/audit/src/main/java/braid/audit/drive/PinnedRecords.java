@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import braid.model.Partitioner;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
@@ -32,7 +33,7 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
     void run() throws InterruptedException {
         AuditLogin login = AuditLogin.to(cluster);
         try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
-            client.await(client.admin().createPinnedTable(TABLE, PARTITIONS));
+            client.await(client.admin().createPinnedTable(TABLE, PARTITIONS, Partitioner.ANY));
             Map<Integer, Long> offsets = writeThroughKills(client, login);
             for (int number = 0; number < PARTITIONS; number++) {
                 int partition = number;
