@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.testing.SimHost;
 import static braid.model.Invariants.check;
 
 import braid.client.Batch;
@@ -38,6 +39,7 @@ final class RivalPartitioners {
     private final RandomGenerator random;
     private final SimCluster cluster;
     private final Faults faults;
+    private final List<SimHost> clients = new ArrayList<>();
     private int unanswered;
 
     private RivalPartitioners(long seed, Consumer<String> story) {
@@ -48,7 +50,7 @@ final class RivalPartitioners {
         faults = new Faults(
                 cluster,
                 false,
-                new ArrayList<>(),
+                clients,
                 line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line)));
     }
 
@@ -90,6 +92,7 @@ final class RivalPartitioners {
 
         Topic(int number) {
             name = "events" + number;
+            clients.add(producers.host);
             world.await(cluster.operator.admin().createPinnedTable(name, partitions));
         }
 
