@@ -84,7 +84,12 @@ final class Definitions {
         editor.serve(
                 CreateFeed.class,
                 request -> create(request.ticket(), request.name(), draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
-        editor.serve(DropFeed.class, request -> editor.edit(draft -> drop(draft, request.feed())));
+        editor.serve(
+                DropFeed.class,
+                request -> editor.edit(draft -> {
+                    drop(draft, request.feed());
+                    editor.orders().checkAge(draft, request.ticket());
+                }));
     }
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
