@@ -20,9 +20,9 @@ class AdminCommandsTest {
             shell.run("table", "create", "orders", "--partitions", 1200).succeeded();
             assertThat(shell.run("table", "create", "stock", "--partition-by", "prefix:/").succeeded())
                     .contains("has no Kafka topic", "--unaligned");
-            assertThat(json(shell, "table", "create", "bins", "--partition-by", "prefix:/", "--unaligned", "--partitioner", "crc32"))
-                    .matches(bins -> bins.get("kafka_topic").asBoolean())
-                    .matches(bins -> bins.get("partitioner").asText().equals("crc32"));
+            var bins = json(shell, "table", "create", "bins", "--partition-by", "prefix:/", "--unaligned", "--partitioner", "crc32");
+            assertThat(bins.get("kafka_topic").asBoolean()).isTrue();
+            assertThat(bins.get("partitioner").asText()).isEqualTo("crc32");
             assertThat(shell.run("table", "set", "bins", "--partitioner", "any").succeeded()).containsPattern("bins .* any");
             shell.run("table", "set", "bins", "--partitioner", "sticky").failedWith(ErrorCode.INVALID_ARGUMENT, "murmur2");
             shell.run("table", "create", "orders").failedWith(ErrorCode.ALREADY_EXISTS, "orders");
