@@ -1,10 +1,10 @@
 package braid.peer;
 
-import java.time.Duration;
 import static braid.model.Invariants.check;
 
 import braid.host.Loop;
 import braid.protocol.StatsProtocol.Counter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +18,7 @@ public final class Counters {
     private final Tenants tenants;
     private final Incidents droppedProducers;
     private final Incidents waitingProducers;
+    private final RollbackSigns rollbackSigns;
 
     public Counters(Loop loop) {
         this.tenants = new Tenants(loop::nowMicros);
@@ -25,6 +26,8 @@ public final class Counters {
         this.waitingProducers = new Incidents(loop::nowMicros, Duration.ofMinutes(1));
         add("kafka_producer_waits_total", waitingProducers::total);
         add("kafka_dropped_producers_total", droppedProducers::total);
+        this.rollbackSigns = new RollbackSigns(loop::nowMicros);
+        add("rollback_signs_total", rollbackSigns::total);
     }
 
     /** Adds a number, which will be read on the loop. */
@@ -44,6 +47,10 @@ public final class Counters {
     /** An intake could make no room for a new Kafka producer. */
     public Incidents waitingProducers() {
         return waitingProducers;
+    }
+
+    public RollbackSigns rollbackSigns() {
+        return rollbackSigns;
     }
 
     public DeliveryWaits waits() {

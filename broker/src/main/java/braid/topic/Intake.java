@@ -42,7 +42,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -356,7 +355,8 @@ final class Intake {
         IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
-        if (behind || LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
+        if (behind
+                || LossJudge.recoveriesThroughLastLoss(news, context.catalog().shards()) > 0) {
             puts.add(producers.loss(
                     uptime(),
                     LossJudge.recoveriesThroughLastLoss(all, context.catalog().shards())));

@@ -38,7 +38,8 @@ final class Partitioners {
 
     private static PartitionersInUse inUse(Shard shard, long table, long keptSinceMillis) {
         Register register = shard.registers().get("partitioner/" + Long.toString(table, 36));
-        List<Use> uses = register == null ? List.of() : Records.decode(Stored.class, requireNonNull(register.value())).uses;
+        List<Use> uses =
+                register == null ? List.of() : Records.decode(Stored.class, requireNonNull(register.value())).uses;
         return new PartitionersInUse(uses.stream()
                 .filter(use -> use.renewedMillis + UNRENEWED_MILLIS > keptSinceMillis)
                 .map(Use::partitioner)

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
@@ -14,6 +13,7 @@ import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Records;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -475,8 +475,7 @@ final class ProducerSequences {
             hasTurnedAway |= marks >= MAX_MARKS || !shard.hasRoomForProducers();
             if (marks >= MAX_MARKS) {
                 throw new BraidException(
-                        ErrorCode.OVERLOADED,
-                        "Too many Kafka producers are at work. Use fewer, or wait.");
+                        ErrorCode.OVERLOADED, "Too many Kafka producers are at work. Use fewer, or wait.");
             }
             if (!shard.hasRoomForProducers()) {
                 throw new BraidException(

@@ -67,8 +67,7 @@ public final class TopicService implements Shards.Observer {
         shards.serve(
                 Submit.class,
                 (shard, submit) -> submit.pinned()
-                        ? topics.pinnedIntakeOf(shard)
-                                .submit(submit.batches(), submit.token(), submit.deadline())
+                        ? topics.pinnedIntakeOf(shard).submit(submit.batches(), submit.token(), submit.deadline())
                         : topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
                 ReadBacklog.class,
@@ -83,7 +82,10 @@ public final class TopicService implements Shards.Observer {
         shards.serve(
                 EraseParts.class,
                 (shard, parts) -> topics.intakeOf(shard).erase(parts).thenApply(Stamped::new));
-        context.loop().every(ProducerSequences.SWEEP_MICROS, () -> topics.pinnedIntakes.values().forEach(PinnedIntake::tidy));
+        context.loop()
+                .every(
+                        ProducerSequences.SWEEP_MICROS,
+                        () -> topics.pinnedIntakes.values().forEach(PinnedIntake::tidy));
         TrimNotices.start(context, shards);
         shards.serve(FindTimestamp.class, Offsets::search);
         Partitioners.serve(context, shards);

@@ -1,14 +1,13 @@
 package braid.client;
 
-import braid.model.Partitioner;
-import braid.protocol.AdminProtocol.SetPartitioner;
-import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
+import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -32,6 +31,7 @@ import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
+import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.FoundingProtocol.Founded;
@@ -100,8 +100,10 @@ public final class Admin {
     }
 
     /** Does the same, and says how the table's Kafka producers must place keys. */
-    public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
+    public CompletableFuture<Feed> createTable(
+            String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
+        return once(ticket ->
+                        new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
                 .thenApply(Created::feed);
     }
 

@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.model.Alignment;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -13,6 +12,7 @@ import braid.catalog.Schema.Definition;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
+import braid.model.Alignment;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -77,13 +77,13 @@ final class Definitions {
                         }));
         editor.serve(
                 CreateTable.class,
+                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
+        editor.serve(
+                CreateFeed.class,
                 request -> create(
                         request.ticket(),
                         request.name(),
-                        draft -> newTable(draft, request)));
-        editor.serve(
-                CreateFeed.class,
-                request -> create(request.ticket(), request.name(), draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
+                        draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
         editor.serve(
                 DropFeed.class,
                 request -> editor.edit(draft -> {

@@ -79,7 +79,8 @@ final class TopicRules {
         return ruleSoFar(pinnedTableOf(proposal))
                 .thenCompose(earlier -> editor.edit(draft -> {
                     Feed table = pinnedTableOf(proposal);
-                    KeyRule rule = requireNonNullElse(table.keyRule(), earlier).after(proposal.fitting(), proposal.keys());
+                    KeyRule rule =
+                            requireNonNullElse(table.keyRule(), earlier).after(proposal.fitting(), proposal.keys());
                     store(draft, table, table.withKafkaRules(rule, table.isWithheld()));
                 }));
     }

@@ -133,6 +133,7 @@ final class Probe {
                 tallies.feeds(),
                 List.of(),
                 false,
+                false,
                 false);
     }
 
@@ -170,7 +171,10 @@ final class Probe {
                 List.of(),
                 context.counters().tenants().heaviest(),
                 context.counters().droppedProducers().anyLately(),
- context.counters().waitingProducers().anyLately());
+                context.counters()
+                        .rollbackSigns()
+                        .isUnexplained(catalog.recoveries().size()),
+                context.counters().waitingProducers().anyLately());
     }
 
     private boolean isCalm() {

@@ -28,6 +28,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
      * @param droppedProducers whether it has hung up on a Kafka producer with acks=0 in the last hour
+     * @param rolledBack whether a cursor has shown it a rollback in the last hour, which is still not on record
      * @param waitingProducers whether one of its intakes has had no room for a new Kafka producer in the last minute
      */
     @Tag(265)
@@ -45,6 +46,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Tally> feeds,
             List<Use> heaviest,
             boolean droppedProducers,
+            boolean rolledBack,
             boolean waitingProducers)
             implements Message {}
 

@@ -25,13 +25,14 @@ final class TopicDoctor {
                 .map(Feed::name)
                 .toList();
         if (!unchecked.isEmpty()) {
-            findings.add(new Finding(
-                    Severity.NOTE,
-                    Ailment.PARTITIONER_UNKNOWN,
-                    Phrases.named("table", unchecked),
-                    "The first keys of %s fitted no one partitioner, so a key may lie in two partitions and lose its order."
-                            .formatted(String.join(", ", unchecked)),
-                    "Give all producers one partitioner, and name it with 'braid table set TABLE --partitioner HASH'. If they choose partitions on purpose, name 'any'."));
+            findings.add(
+                    new Finding(
+                            Severity.NOTE,
+                            Ailment.PARTITIONER_UNKNOWN,
+                            Phrases.named("table", unchecked),
+                            "The first keys of %s fitted no one partitioner, so a key may lie in two partitions and lose its order."
+                                    .formatted(String.join(", ", unchecked)),
+                            "Give all producers one partitioner, and name it with 'braid table set TABLE --partitioner HASH'. If they choose partitions on purpose, name 'any'."));
         }
         return findings;
     }

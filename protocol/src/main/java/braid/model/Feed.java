@@ -114,25 +114,89 @@ public record Feed(
     }
 
     public Feed withLayouts(List<Layout> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons, earliest, keyRule, isWithheld);
+        return new Feed(
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                homes,
+                others,
+                settled,
+                oldestKept,
+                horizons,
+                earliest,
+                keyRule,
+                isWithheld);
     }
 
     /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
     public Feed withSettled(long proposal, List<Integer> newHomes) {
         return new Feed(
-                id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons, earliest, keyRule, isWithheld);
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                newHomes,
+                layouts,
+                proposal,
+                oldestKept,
+                horizons,
+                earliest,
+                keyRule,
+                isWithheld);
     }
 
     public Feed withHorizons(long newOldestKept, List<Horizon> others) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others, earliest, keyRule, isWithheld);
+        return new Feed(
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                homes,
+                layouts,
+                settled,
+                newOldestKept,
+                others,
+                earliest,
+                keyRule,
+                isWithheld);
     }
 
     public Feed withEarliest(Earliest other) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, other, keyRule, isWithheld);
+        return new Feed(
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                homes,
+                layouts,
+                settled,
+                oldestKept,
+                horizons,
+                other,
+                keyRule,
+                isWithheld);
     }
 
     public Feed withKafkaRules(@Nullable KeyRule rule, boolean withheld) {
-        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, oldestKept, horizons, earliest, rule, withheld);
+        return new Feed(
+                id,
+                identity,
+                name,
+                tables,
+                prefixes,
+                homes,
+                layouts,
+                settled,
+                oldestKept,
+                horizons,
+                earliest,
+                rule,
+                withheld);
     }
 
     /** Returns whether Kafka clients can use this feed. */

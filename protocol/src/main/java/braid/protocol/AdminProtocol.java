@@ -1,10 +1,10 @@
 package braid.protocol;
 
-import braid.model.Partitioner;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -31,7 +31,15 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * pinned} table has a partition for each stream, so one of the two numbers may be 0, or both.
      */
     @Tag(122)
-    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams, boolean pinned, Partitioner partitioner, boolean unaligned)
+    public record CreateTable(
+            long ticket,
+            String name,
+            int partitions,
+            String delimiter,
+            int streams,
+            boolean pinned,
+            Partitioner partitioner,
+            boolean unaligned)
             implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
             this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false);
@@ -40,7 +48,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Creates a feed; with 0 {@code streams}, it gets the default number. */
     @Tag(123)
-    public record CreateFeed(long ticket, String name, List<String> tables, List<String> prefixes, int streams, boolean unaligned)
+    public record CreateFeed(
+            long ticket, String name, List<String> tables, List<String> prefixes, int streams, boolean unaligned)
             implements Request<Created> {}
 
     @Tag(1101)

@@ -1,9 +1,9 @@
 package braid.protocol;
 
-import braid.model.Partitioner;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Partitioner;
 import braid.model.Stamps;
 import braid.wire.Message;
 import braid.wire.Tag;

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class KeyRuleTest {
     private final KeyRule oneKeyShort = KeyRule.of(AUTO)
-            .after(List.of(MURMUR2), IntStream.range(1, KeyRule.FIRST_KEYS).boxed().toList());
+            .after(
+                    List.of(MURMUR2),
+                    IntStream.range(1, KeyRule.FIRST_KEYS).boxed().toList());
 
     @Test
     void aKeyThatFitsNoCandidateEndsTheCheckOnlyAmongTheFirstKeys() {

@@ -51,7 +51,7 @@ final class FloodsTest extends SmallHeapFixture {
         for (int feed = 0; feed < FEEDS; feed++) {
             client.await(client.admin().createFeed("view" + feed, List.of("large"), STREAMS));
         }
-        client.await(client.admin().createFeed("wide", List.of("tiny"), Limits.STREAMS));
+        client.await(client.admin().unaligned().createFeed("wide", List.of("tiny"), Limits.STREAMS));
         int groups = fillWithGroups();
         assertThat(groups).isGreaterThanOrEqualTo(75);
 

@@ -261,7 +261,7 @@ final class MemoryTest extends SmallHeapFixture {
     @Test
     void aFetchOfEveryPartitionOfTheWidestTopicIsAnswered() throws IOException {
         client.await(client.admin().createTable("narrow", 10_000));
-        client.await(client.admin().createFeed("wide", List.of("narrow"), 4096));
+        client.await(client.admin().unaligned().createFeed("wide", List.of("narrow"), 4096));
         var topic = new FetchRequestData.FetchTopic().setTopic("wide");
         for (int partition = 0; partition < 4096; partition++) {
             topic.partitions()
