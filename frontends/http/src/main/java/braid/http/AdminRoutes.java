@@ -1,6 +1,5 @@
 package braid.http;
 
-import braid.model.Partitioner;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -17,6 +16,7 @@ import braid.json.TableView;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.ReadProtocol.Describe;
@@ -65,9 +65,15 @@ final class AdminRoutes {
     private static void createTable(Exchange exchange) throws IOException {
         Body body = new Body(exchange, "name", "partitions", "partition_by", "streams", "partitioner", "unaligned");
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
-        Partitioner partitioner = body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
+        Partitioner partitioner =
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
         CompletableFuture<Feed> table = TableView.create(
-                creator(exchange, body), body.text("name"), body.number("partitions"), partitionBy, streams(body), partitioner);
+                creator(exchange, body),
+                body.text("name"),
+                body.number("partitions"),
+                partitionBy,
+                streams(body),
+                partitioner);
         exchange.reply(CREATED, table.thenApply(TableView::of));
     }
 
@@ -77,7 +83,8 @@ final class AdminRoutes {
 
     private static void setTable(Exchange exchange) throws IOException {
         Partitioner partitioner = Partitioner.parse(new Body(exchange, "partitioner").text("partitioner"));
-        exchange.reply(OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
+        exchange.reply(
+                OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
     }
 
     private static void showTable(Exchange exchange) {

@@ -1,15 +1,16 @@
 package braid.json;
 
-import braid.model.Partitioner;
 import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.Table;
 import java.util.concurrent.CompletableFuture;
 
 /** A table, the number of streams of its own feed, and the partitioner that holds now for its Kafka producers. */
-public record TableView(String name, int partitions, String partitionBy, int streams, String partitioner, boolean kafkaTopic) {
+public record TableView(
+        String name, int partitions, String partitionBy, int streams, String partitioner, boolean kafkaTopic) {
     /** How a table is partitioned unless a prefix is named. */
     public static final String BY_KEY = "key";
 
@@ -36,7 +37,13 @@ public record TableView(String name, int partitions, String partitionBy, int str
     public static TableView of(Feed own) {
         Table table = own.tables().get(0);
         String by = table.delimiter().isEmpty() ? BY_KEY : BY_PREFIX + table.delimiter();
-        return new TableView(table.name(), table.partitions(), table.pinned() ? BY_PRODUCER : by, own.streams(), own.partitioner().word(), own.hasTopic());
+        return new TableView(
+                table.name(),
+                table.partitions(),
+                table.pinned() ? BY_PRODUCER : by,
+                own.streams(),
+                own.partitioner().word(),
+                own.hasTopic());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */

@@ -1,7 +1,6 @@
 package braid.kafka;
 
 import braid.link.Futures;
-
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;

@@ -212,7 +212,8 @@ final class Produce {
             if (!isPinned(table) && current.keyRule() == null) {
                 return call.broker().keyOrder.admit(sent, decoded.changes());
             }
-            CompletableFuture<?> proposal = call.broker().keyPlacement.admit(call, current, sent.partition(), decoded.changes());
+            CompletableFuture<?> proposal =
+                    call.broker().keyPlacement.admit(call, current, sent.partition(), decoded.changes());
             return call.request().acks() == 0 ? null : proposal;
         } catch (BraidException disorder) {
             if (call.request().acks() != 0) {

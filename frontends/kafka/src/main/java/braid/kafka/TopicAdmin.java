@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import braid.model.Partitioner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -8,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Partitioner;
 import braid.model.Right.Level;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;

@@ -1,8 +1,8 @@
 package braid.kafka;
 
-import braid.model.ErrorCode;
 import braid.host.real.Address;
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;

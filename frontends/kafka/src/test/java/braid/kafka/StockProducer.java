@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.KafkaException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** A stock producer that sends the values 0, 1, 2 and so on, and keeps its client's report of each. */
@@ -91,12 +91,13 @@ abstract class StockProducer implements AutoCloseable {
         @Override
         void send(String key, int value, @Nullable Integer partition) {
             try {
-                var unused = producer.send(new ProducerRecord<>(topic, partition, key, "" + value), (report, failure) -> {
-                    if (failure == null && report.hasOffset()) {
-                        offsets.put(value, report.offset());
-                    }
-                    (failure == null ? saved : failed).add(value);
-                });
+                var unused =
+                        producer.send(new ProducerRecord<>(topic, partition, key, "" + value), (report, failure) -> {
+                            if (failure == null && report.hasOffset()) {
+                                offsets.put(value, report.offset());
+                            }
+                            (failure == null ? saved : failed).add(value);
+                        });
             } catch (KafkaException ended) {
                 failed.add(value);
             }

@@ -68,7 +68,8 @@ final class FeedCommand {
     static final class Unaligned {
         @Option(
                 names = "--unaligned",
-                description = "Give it a Kafka topic even if a key's partition there differs from that in other topics of its size.")
+                description =
+                        "Give it a Kafka topic even if a key's partition there differs from that in other topics of its size.")
         boolean given;
 
         static String noteOn(Feed made) {
@@ -112,7 +113,8 @@ final class FeedCommand {
             Feed feed = client.await(unaligned.adminOf(client).createFeed(name, names, prefixes, streams.count()));
             output().print(
                             FeedView.of(feed),
-                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + "." + Unaligned.noteOn(feed));
+                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + "."
+                                    + Unaligned.noteOn(feed));
         }
     }
 

@@ -1,9 +1,9 @@
 package braid.cli;
 
-import braid.model.Partitioner;
 import braid.client.BraidClient;
 import braid.json.TableView;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.Words;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,12 @@ import picocli.CommandLine.Parameters;
         name = "table",
         description = "Create and look at tables. Each can be read as a feed of its own name.",
         footer = {"  braid table create orders --partitions 30000", "  braid table list"},
-        subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Show.class, TableCommand.Change.class})
+        subcommands = {
+            TableCommand.Create.class,
+            TableCommand.ListAll.class,
+            TableCommand.Show.class,
+            TableCommand.Change.class
+        })
 final class TableCommand {
     private static final String PARTITIONERS = "murmur2|crc32|fnv1a|any|auto";
 
@@ -24,7 +29,12 @@ final class TableCommand {
         return Output.table(
                 List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS", "PARTITIONER"),
                 tables.stream()
-                        .map(table -> List.of(table.name(), table.partitions(), table.partitionBy(), table.streams(), table.partitioner()))
+                        .map(table -> List.of(
+                                table.name(),
+                                table.partitions(),
+                                table.partitionBy(),
+                                table.streams(),
+                                table.partitioner()))
                         .toList());
     }
 
@@ -72,7 +82,12 @@ final class TableCommand {
         void run(BraidClient client) {
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
             Feed own = client.await(TableView.create(
-                    unaligned.adminOf(client), name, partitions == null ? byDefault : partitions, partitionBy, streams.count(), Partitioner.parse(partitioner)));
+                    unaligned.adminOf(client),
+                    name,
+                    partitions == null ? byDefault : partitions,
+                    partitionBy,
+                    streams.count(),
+                    Partitioner.parse(partitioner)));
             TableView table = TableView.of(own);
             output().print(
                             table,
@@ -87,7 +102,10 @@ final class TableCommand {
 
     @Command(
             name = "set",
-            description = {"Say by which hash a table's Kafka producers must place keys.", "In a pinned table, saved keys stay where they are."},
+            description = {
+                "Say by which hash a table's Kafka producers must place keys.",
+                "In a pinned table, saved keys stay where they are."
+            },
             footer = "  braid table set replies --partitioner any")
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "TABLE", description = "Its name.")
@@ -102,7 +120,8 @@ final class TableCommand {
 
         @Override
         void run(BraidClient client) {
-            TableView table = TableView.of(client.await(client.admin().setPartitioner(name, Partitioner.parse(partitioner))));
+            TableView table =
+                    TableView.of(client.await(client.admin().setPartitioner(name, Partitioner.parse(partitioner))));
             output().print(table, text(List.of(table)));
         }
     }

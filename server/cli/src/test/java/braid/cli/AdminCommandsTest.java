@@ -18,13 +18,25 @@ class AdminCommandsTest {
             Shell shell = new Shell(cluster.servers());
             assertThat(shell.run("table", "list").succeeded()).contains("no tables");
             shell.run("table", "create", "orders", "--partitions", 1200).succeeded();
-            assertThat(shell.run("table", "create", "stock", "--partition-by", "prefix:/").succeeded())
+            assertThat(shell.run("table", "create", "stock", "--partition-by", "prefix:/")
+                            .succeeded())
                     .contains("has no Kafka topic", "--unaligned");
-            var bins = json(shell, "table", "create", "bins", "--partition-by", "prefix:/", "--unaligned", "--partitioner", "crc32");
+            var bins = json(
+                    shell,
+                    "table",
+                    "create",
+                    "bins",
+                    "--partition-by",
+                    "prefix:/",
+                    "--unaligned",
+                    "--partitioner",
+                    "crc32");
             assertThat(bins.get("kafka_topic").asBoolean()).isTrue();
             assertThat(bins.get("partitioner").asText()).isEqualTo("crc32");
-            assertThat(shell.run("table", "set", "bins", "--partitioner", "any").succeeded()).containsPattern("bins .* any");
-            shell.run("table", "set", "bins", "--partitioner", "sticky").failedWith(ErrorCode.INVALID_ARGUMENT, "murmur2");
+            assertThat(shell.run("table", "set", "bins", "--partitioner", "any").succeeded())
+                    .containsPattern("bins .* any");
+            shell.run("table", "set", "bins", "--partitioner", "sticky")
+                    .failedWith(ErrorCode.INVALID_ARGUMENT, "murmur2");
             shell.run("table", "create", "orders").failedWith(ErrorCode.ALREADY_EXISTS, "orders");
             shell.run("table", "create", "t", "--partition-by", "prefix:")
                     .failedWith(ErrorCode.INVALID_ARGUMENT, "prefix:/");

@@ -1,8 +1,5 @@
 package braid.server;
 
-import java.util.Map;
-import braid.peer.NodeContext;
-import braid.topic.ProducerRoster;
 import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
@@ -12,6 +9,7 @@ import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
 import braid.node.Node;
+import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -20,9 +18,11 @@ import braid.shard.Confirmations;
 import braid.topic.Deliveries;
 import braid.topic.Deliveries.Reached;
 import braid.topic.Deliveries.Recipient;
+import braid.topic.ProducerRoster;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

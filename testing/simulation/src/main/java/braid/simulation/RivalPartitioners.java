@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.testing.SimHost;
 import static braid.model.Invariants.check;
 
 import braid.client.Batch;
@@ -13,6 +12,7 @@ import braid.model.Feed;
 import braid.model.KeyRule;
 import braid.model.Partitioner;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.SimHost;
 import braid.testing.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,10 +48,7 @@ final class RivalPartitioners {
         cluster = new SimCluster(
                 world, new Plan(random.nextInt(3, 6), 2, Policy.DEFAULT, Simulation.tuning(600, 3, 500, 20_000, 0, 0)));
         faults = new Faults(
-                cluster,
-                false,
-                clients,
-                line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line)));
+                cluster, false, clients, line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line)));
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -122,7 +119,12 @@ final class RivalPartitioners {
                         if (error == Errors.NONE) {
                             acknowledged.add(key);
                         } else {
-                            check(error == Errors.INVALID_RECORD && hash != first, "A good key was refused", name, key, error);
+                            check(
+                                    error == Errors.INVALID_RECORD && hash != first,
+                                    "A good key was refused",
+                                    name,
+                                    key,
+                                    error);
                         }
                     },
                     refusal -> producers.host.loop().schedule(SimKafkaClient.BACKOFF_MICROS, () -> attempt(hash, key)));
@@ -130,7 +132,8 @@ final class RivalPartitioners {
 
         void verify(BraidClient client) {
             Map<String, Set<Integer>> places = new HashMap<>();
-            try (Reader reader = world.await(client.openReader(ReadOptions.feed(name).untilNow()))) {
+            try (Reader reader =
+                    world.await(client.openReader(ReadOptions.feed(name).untilNow()))) {
                 cluster.await("a reader to reach the end", () -> take(reader, places), cluster::toString);
             }
             check(places.keySet().containsAll(acknowledged), "An acknowledged key is missing", name);
@@ -138,13 +141,16 @@ final class RivalPartitioners {
             if (table.partitioner() == Partitioner.ANY) {
                 check(!hasHeadStart && first != second, "A table gave up its partitioner", name);
             } else {
-                places.forEach((key, found) -> check(found.size() == 1, "A key lies in two partitions", name, key, found));
+                places.forEach(
+                        (key, found) -> check(found.size() == 1, "A key lies in two partitions", name, key, found));
             }
         }
 
         private boolean take(Reader reader, Map<String, Set<Integer>> places) {
             for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
-                batch.changes().forEach(change -> places.computeIfAbsent(change.keyText(), key -> new HashSet<>()).add(change.partition()));
+                batch.changes()
+                        .forEach(change -> places.computeIfAbsent(change.keyText(), key -> new HashSet<>())
+                                .add(change.partition()));
             }
             return reader.isFinished();
         }

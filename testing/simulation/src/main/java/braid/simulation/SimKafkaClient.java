@@ -130,11 +130,14 @@ final class SimKafkaClient {
         return producePlainly(SimNode.kafkaAddressOf(0), topic, 0, keys);
     }
 
-    CompletableFuture<PartitionProduceResponse> producePlainly(String address, String topic, int partition, List<String> keys) {
+    CompletableFuture<PartitionProduceResponse> producePlainly(
+            String address, String topic, int partition, List<String> keys) {
         SimpleRecord[] records = keys.stream()
                 .map(key -> new SimpleRecord(0, Bytes.utf8(key).copy(), new byte[1]))
                 .toArray(SimpleRecord[]::new);
-        var data = new PartitionProduceData().setIndex(partition).setRecords(MemoryRecords.withRecords(Compression.NONE, records));
+        var data = new PartitionProduceData()
+                .setIndex(partition)
+                .setRecords(MemoryRecords.withRecords(Compression.NONE, records));
         var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(6_000);
         request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(data)));
         return call(address, request, 9, ProduceResponseData.class)

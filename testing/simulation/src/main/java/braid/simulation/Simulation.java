@@ -1,11 +1,11 @@
 package braid.simulation;
 
-import braid.model.Partitioner;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
@@ -76,7 +76,8 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
+                cluster.remember(world.await(
+                                cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
                         .tables()
                         .get(0));
         Feed changes =

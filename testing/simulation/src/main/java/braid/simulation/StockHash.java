@@ -22,7 +22,8 @@ enum StockHash {
                 checksum.update(bytes);
                 yield (int) (checksum.getValue() % partitions);
             }
-            case SARAMA -> Math.abs(key.chars().reduce(0x811c9dc5, (sum, each) -> (sum ^ each) * 16_777_619) % partitions);
+            case SARAMA ->
+                Math.abs(key.chars().reduce(0x811c9dc5, (sum, each) -> (sum ^ each) * 16_777_619) % partitions);
             case CUSTOM -> Math.floorMod(key.hashCode() / 7, partitions);
         };
     }

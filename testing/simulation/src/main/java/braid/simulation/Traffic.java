@@ -1,14 +1,14 @@
 package braid.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
 import static braid.model.Invariants.check;
 
 import braid.model.Table;
 import braid.simulation.SimKafkaProducer.Library;
 import braid.testing.SimHost;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Writers of all three protocols that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */

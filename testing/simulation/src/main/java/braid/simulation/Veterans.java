@@ -1,11 +1,11 @@
 package braid.simulation;
 
-import braid.model.Partitioner;
 import static braid.model.Invariants.check;
 
 import braid.client.BraidClient;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Partitioner;
 import braid.model.Table;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -42,7 +42,11 @@ final class AlignedTopicsTest extends Story {
 
         assertThat(topics).map(Feed::name).containsExactlyInAnyOrder("payments", "wide", "both");
         assertThat(IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key/" + i)))
-                .allMatch(key -> topics.stream().map(topic -> partitionOf(key, topic)).distinct().count() == 1);
+                .allMatch(key -> topics.stream()
+                                .map(topic -> partitionOf(key, topic))
+                                .distinct()
+                                .count()
+                        == 1);
         assertThat(produceTo("by-prefix")).isEqualTo(Errors.INVALID_RECORD);
     }
 
@@ -64,7 +68,8 @@ final class AlignedTopicsTest extends Story {
         world.await(admin.createPinnedTable("pinned-five", 5));
 
         assertThat(topicsOfThatSize()).map(Feed::name).contains("pinned");
-        assertThat(world.await(admin.createTable("five", 100, "/", 5)).hasTopic()).isTrue();
+        assertThat(world.await(admin.createTable("five", 100, "/", 5)).hasTopic())
+                .isTrue();
     }
 
     private List<Feed> topicsOfThatSize() {
@@ -76,7 +81,8 @@ final class AlignedTopicsTest extends Story {
     }
 
     private Errors produceTo(String topic) {
-        return Errors.forCode(world.await(client.producePlainly(topic, List.of("key"))).errorCode());
+        return Errors.forCode(
+                world.await(client.producePlainly(topic, List.of("key"))).errorCode());
     }
 
     private static int partitionOf(Bytes key, Feed feed) {

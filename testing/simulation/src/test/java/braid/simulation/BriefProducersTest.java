@@ -1,12 +1,12 @@
 package braid.simulation;
 
-import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.MonitorProtocol.Finding;
 import static braid.simulation.HandProducer.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
 import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
 import braid.simulation.SimKafkaProducer.Library;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +44,9 @@ final class BriefProducersTest extends Story {
         }
 
         assertThat(writeEverywhere(quiet)).as("a retry").isEqualTo(Errors.NONE);
-        assertThat(writeEverywhere(returning)).as("the retry of one that seemed gone").isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+        assertThat(writeEverywhere(returning))
+                .as("the retry of one that seemed gone")
+                .isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
         assertThat(read(ReadOptions.feed("events").untilNow()).size()).isEqualTo((2 + 4 * FITTING) * PARTITIONS);
         assertThat(ailments()).doesNotContain(Ailment.PRODUCERS_WAITING);
     }
@@ -77,12 +79,14 @@ final class BriefProducersTest extends Story {
         pass(1);
         HandProducer late = newProducer();
         var batch = late.numbered(0, 0, record(1, "key", "value"));
-        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode())
+                .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
 
         world.runFor(Duration.ofMinutes(16));
         late.reconnect(0);
 
-        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode()).isZero();
+        assertThat(world.await(late.send(HandProducer.to("orders", 0, batch))).errorCode())
+                .isZero();
     }
 
     private HandProducer newProducer() {

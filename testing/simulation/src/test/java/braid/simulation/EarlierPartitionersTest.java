@@ -18,7 +18,8 @@ final class EarlierPartitionersTest extends Story {
     private static final int PARTITIONS = 4;
     private static final String KEY = IntStream.range(0, 100)
             .mapToObj(number -> "key" + number)
-            .filter(key -> StockHash.JAVA.partitionOf(key, PARTITIONS) != StockHash.LIBRDKAFKA.partitionOf(key, PARTITIONS))
+            .filter(key ->
+                    StockHash.JAVA.partitionOf(key, PARTITIONS) != StockHash.LIBRDKAFKA.partitionOf(key, PARTITIONS))
             .findFirst()
             .orElseThrow();
 
@@ -49,10 +50,14 @@ final class EarlierPartitionersTest extends Story {
         Definition earlier = made.with(made.feed().withKafkaRules(null, false));
         store(-1, new Put(Schema.FEED.key(table.id()), Put.ANY, Records.encode(Definition.class, earlier)));
         long now = leaderOf(-1).host.loop().wallMicros() / 1000;
-        Stored stored = new Stored(hashes.stream().map(hash -> new Use(hash, now, now)).toList());
+        Stored stored =
+                new Stored(hashes.stream().map(hash -> new Use(hash, now, now)).toList());
         store(
                 table.tables().get(0).shardOf(0),
-                new Put("partitioner/" + Long.toString(table.identity(), 36), Put.ANY, Records.encode(Stored.class, stored)));
+                new Put(
+                        "partitioner/" + Long.toString(table.identity(), 36),
+                        Put.ANY,
+                        Records.encode(Stored.class, stored)));
     }
 
     private void store(int shard, Put put) {

@@ -33,7 +33,11 @@ final class PartitionersTest extends Story {
 
     /** No two of the hashes agree on its partition. */
     private static final List<String> CONTESTED = KEYS.stream()
-            .filter(key -> List.of(JAVA, LIBRDKAFKA, SARAMA).stream().map(hash -> hash.partitionOf(key, PARTITIONS)).distinct().count() == 3)
+            .filter(key -> List.of(JAVA, LIBRDKAFKA, SARAMA).stream()
+                            .map(hash -> hash.partitionOf(key, PARTITIONS))
+                            .distinct()
+                            .count()
+                    == 3)
             .limit(1)
             .toList();
 
@@ -113,7 +117,9 @@ final class PartitionersTest extends Story {
 
         assertThat(write(0, CONTESTED, LIBRDKAFKA)).containsOnly(INVALID_RECORD);
         assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
-        assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(cluster.operator.admin().setPartitioner("changes", Partitioner.ANY)));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> world.await(cluster.operator.admin().setPartitioner("changes", Partitioner.ANY)));
     }
 
     @Test
@@ -121,7 +127,8 @@ final class PartitionersTest extends Story {
         declare(Partitioner.MURMUR2);
 
         for (int partition = 0; partition < PARTITIONS; partition++) {
-            assertThat(world.await(send(producerAt(0), partition, 1, "", "value"))).isEqualTo(NONE);
+            assertThat(world.await(send(producerAt(0), partition, 1, "", "value")))
+                    .isEqualTo(NONE);
         }
     }
 
@@ -132,10 +139,14 @@ final class PartitionersTest extends Story {
         world.await(cluster.operator.admin().createTable(topic, 100, "", PARTITIONS, Partitioner.MURMUR2));
         int home = JAVA.partitionOf("key", PARTITIONS);
 
-        assertThat(world.await(send(producerAt(0), home, 2_000, "key", "shipped"))).isEqualTo(NONE);
-        assertThat(world.await(send(producerAt(1), (home + 1) % PARTITIONS, 1_000, "key", "placed"))).isEqualTo(INVALID_RECORD);
+        assertThat(world.await(send(producerAt(0), home, 2_000, "key", "shipped")))
+                .isEqualTo(NONE);
+        assertThat(world.await(send(producerAt(1), (home + 1) % PARTITIONS, 1_000, "key", "placed")))
+                .isEqualTo(INVALID_RECORD);
 
-        assertThat(read(ReadOptions.feed(topic).untilNow())).map(Change::valueText).containsExactly("shipped");
+        assertThat(read(ReadOptions.feed(topic).untilNow()))
+                .map(Change::valueText)
+                .containsExactly("shipped");
     }
 
     @Test
@@ -146,17 +157,21 @@ final class PartitionersTest extends Story {
         List<SimNode> down = cluster.replicasOf(-1).subList(0, 2);
         String key = KEYS.stream()
                 .filter(each -> !CONTESTED.contains(each))
-                .filter(each -> !cluster.replicasOf(table.shardOf(JAVA.partitionOf(each, PARTITIONS))).containsAll(down))
+                .filter(each -> !cluster.replicasOf(table.shardOf(JAVA.partitionOf(each, PARTITIONS)))
+                        .containsAll(down))
                 .findFirst()
                 .orElseThrow();
-        int node = cluster.replicasOf(table.shardOf(JAVA.partitionOf(key, PARTITIONS))).get(0).id();
+        int node = cluster.replicasOf(table.shardOf(JAVA.partitionOf(key, PARTITIONS)))
+                .get(0)
+                .id();
         pass(1);
         down.forEach(each -> each.host.crash());
         pass(3);
         HandProducer producer = producerAt(node);
         producer.client.patiently();
 
-        assertThat(world.await(send(producer, JAVA.partitionOf(key, PARTITIONS), 1, key, "new"))).isEqualTo(NONE);
+        assertThat(world.await(send(producer, JAVA.partitionOf(key, PARTITIONS), 1, key, "new")))
+                .isEqualTo(NONE);
         topic = "untouched";
         var first = send(producer, JAVA.partitionOf(CONTESTED.get(0), PARTITIONS), 1, CONTESTED.get(0), "first");
         pass(12);
@@ -184,7 +199,9 @@ final class PartitionersTest extends Story {
     }
 
     private List<Ailment> ailments() {
-        return world.await(cluster.operator.call(new Diagnose())).findings().stream().map(Finding::ailment).toList();
+        return world.await(cluster.operator.call(new Diagnose())).findings().stream()
+                .map(Finding::ailment)
+                .toList();
     }
 
     private HandProducer producerAt(int node) {
@@ -208,7 +225,8 @@ final class PartitionersTest extends Story {
                 .toList();
     }
 
-    private CompletableFuture<Errors> send(HandProducer producer, int partition, long timestamp, String key, String value) {
+    private CompletableFuture<Errors> send(
+            HandProducer producer, int partition, long timestamp, String key, String value) {
         return send(producer, partition, HandProducer.record(timestamp, key, value));
     }
 

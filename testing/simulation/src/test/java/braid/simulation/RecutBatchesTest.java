@@ -1,10 +1,9 @@
 package braid.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.apache.kafka.common.protocol.Errors.UNKNOWN_SERVER_ERROR;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.UNKNOWN_SERVER_ERROR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Change;
@@ -16,6 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -217,7 +217,8 @@ final class RecutBatchesTest extends Story {
 
     private PartitionProduceResponse answerTo(int epoch, int sequence, String letters) {
         SimpleRecord[] records = letters.chars()
-                .mapToObj(letter -> HandProducer.record(laterByMillis + (timestampsRise ? letter : 1), "key", Character.toString(letter)))
+                .mapToObj(letter -> HandProducer.record(
+                        laterByMillis + (timestampsRise ? letter : 1), "key", Character.toString(letter)))
                 .toArray(SimpleRecord[]::new);
         return world.await(producer.send(HandProducer.to(topic, 0, producer.numbered(epoch, sequence, records))));
     }

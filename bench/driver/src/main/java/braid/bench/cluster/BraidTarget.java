@@ -293,12 +293,14 @@ public final class BraidTarget implements Target {
 
     private Feed createTable(Workload.Table table) {
         String name = access.namePrefix + table.name();
-        return orExisting(name, admin.unaligned().createTable(name, table.partitions(), Keys.DELIMITER, Admin.DEFAULT_STREAMS));
+        return orExisting(
+                name, admin.unaligned().createTable(name, table.partitions(), Keys.DELIMITER, Admin.DEFAULT_STREAMS));
     }
 
     private Feed createFeed(String name, List<Integer> tables, int streams) {
         List<String> names = tables.stream().map(logs::tableName).toList();
-        return orExisting(access.namePrefix + name, admin.unaligned().createFeed(access.namePrefix + name, names, streams));
+        return orExisting(
+                access.namePrefix + name, admin.unaligned().createFeed(access.namePrefix + name, names, streams));
     }
 
     /** Every generator asks for the same tables and feeds, and one is first. */

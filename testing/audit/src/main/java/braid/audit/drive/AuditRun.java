@@ -66,7 +66,9 @@ final class AuditRun {
                         "partitions",
                         Scene.PARTITIONS,
                         "partition_by",
-                        "prefix:" + Scene.DELIMITER, "unaligned", true));
+                        "prefix:" + Scene.DELIMITER,
+                        "unaligned",
+                        true));
         http.post("/v1/tables", Map.of("name", tables.get(2), "partitions", IDLE_PARTITIONS));
         http.post(
                 "/v1/feeds",
@@ -79,7 +81,9 @@ final class AuditRun {
                         NativeClients.PREFIXES,
                         "streams",
                         2));
-        http.post("/v1/feeds", Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS, "unaligned", true));
+        http.post(
+                "/v1/feeds",
+                Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS, "unaligned", true));
         kafka.warmUp();
         scene.step("writing to " + scene.feed + " on " + scene.nodes.size() + " nodes");
     }

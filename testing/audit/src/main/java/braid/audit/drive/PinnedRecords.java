@@ -1,12 +1,12 @@
 package braid.audit.drive;
 
-import braid.model.Partitioner;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.local.LocalCluster;
+import braid.model.Partitioner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
