@@ -13,8 +13,8 @@ import java.util.Base64;
  * @param feedIdentity the feed's {@link Feed#identity()}, which no other feed or cluster shares
  * @param stream a stream's number, or one of the other choices of {@link View#stream()}
  * @param firstLayout whether it is of a numbered stream as the {@linkplain View#firstLayout() first layout} has it
- * @param hidesLayout whether it may be of either kind of stream. Releases up to 0.4.0 did not mark the first layout's cursors, and
- *     only an epoch tells those from the others.
+ * @param hidesLayout whether it may be of either kind of stream. Release 0.4.0 did not mark the first layout's cursors, and
+ *     only an epoch tells those from the others. Short cursors never have one, and are taken to follow moves.
  */
 public record Cursor(
         long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout, boolean hidesLayout)
@@ -146,7 +146,7 @@ public record Cursor(
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
         return new Cursor(
-                feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked);
+                feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked && bytes.length == BYTES);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */

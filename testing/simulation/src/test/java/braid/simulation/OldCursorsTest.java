@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.wire.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -37,6 +38,19 @@ final class OldCursorsTest extends Story {
                 .toList();
         assertThat(readAfter(advised.get(0))).hasSize(100);
         assertThat(readAfter(advised.get(1))).hasSize(changesInStreamZero());
+    }
+
+    /** Releases up to 0.3.0 gave no epochs at all, and their other cursors must resume. */
+    @ExpectedToFail
+    void aShortCursorOfTheFirstLayoutSkipsNothingWithoutTheOption() {
+        ByteWriter stored = new ByteWriter();
+        stored.writeRaw(asStored(cursorAfterAResize(), true).toBytes(), 0, 32);
+        stored.writeFixed(stored.view().checksum(), 4);
+        Cursor old = Cursor.fromBytes(stored.toArray());
+        save(100, i -> "key" + i);
+        assertThat(read(ReadOptions.feed("changes").firstLayout().from(Start.after(old)).untilNow())).hasSize(100);
+
+        assertThat(readAfter(old)).as(ExpectedToFail.SYMPTOM).hasSize(100);
     }
 
     @Test
