@@ -2,21 +2,25 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.metadata.Editor;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
+import braid.shard.DateProtocol.SpreadShifts;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.Shards;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * On the catalog's leader: now and then closes every shard at the highest stamp of any.
+ * On the catalog's leader: keeps the shards' stamps in step. It tells all nodes of any shard's shifts, and now and then
+ * closes every shard at the highest stamp of any.
  *
  * <p>A Kafka partition begins after the last trimmed change of any of its shards, since its offsets are dense. So what
  * sorts before a change must not be much younger than it, which without this would depend on the leaders' clocks.
@@ -33,8 +37,16 @@ final class StampSync {
         this.lastRoundMicros = context.loop().nowMicros();
     }
 
-    void start(Editor editor) {
+    void start(Editor editor, Shards shards) {
         editor.whileLeading(LOOK_MICROS, this::roundIfDue);
+        shards.serve(
+                SpreadShifts.class,
+                (own, request) -> editor.edit(draft -> {
+                    context.catalog().hearOf(request.shifts());
+                    if (context.catalog().hasUnspreadShifts()) {
+                        draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
+                    }
+                }));
     }
 
     private CompletableFuture<?> roundIfDue() {
