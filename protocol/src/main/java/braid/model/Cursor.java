@@ -146,7 +146,12 @@ public record Cursor(
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
         return new Cursor(
-                feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout, !isMarked && bytes.length == BYTES);
+                feedIdentity,
+                firstLayout ? stream - FIRST_LAYOUT : stream,
+                position,
+                lineage,
+                firstLayout,
+                !isMarked && bytes.length == BYTES);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.wire.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -12,6 +11,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Position;
+import braid.wire.ByteWriter;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,11 @@ final class OldCursorsTest extends Story {
         stored.writeFixed(stored.view().checksum(), 4);
         Cursor old = Cursor.fromBytes(stored.toArray());
         save(100, i -> "key" + i);
-        assertThat(read(ReadOptions.feed("changes").firstLayout().from(Start.after(old)).untilNow())).hasSize(100);
+        assertThat(read(ReadOptions.feed("changes")
+                        .firstLayout()
+                        .from(Start.after(old))
+                        .untilNow()))
+                .hasSize(100);
 
         assertThat(readAfter(old)).as(ExpectedToFail.SYMPTOM).hasSize(100);
     }
