@@ -116,7 +116,7 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, StopRule stops) {
+            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, long retentionMillis, StopRule stops) {
         String name = write.group();
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
@@ -125,7 +125,7 @@ final class Edits {
             stops.requireNotStopped(present);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup next = withDoubtEnded(write.value().after(now), now, stamp);
+        KafkaGroup next = withDoubtEnded(write.value().after(now), now, stamp, retentionMillis);
         KafkaGroup value = write.evenIfStopped() ? next.withKnownLoss(now.knownLoss()) : stops.cleared(next);
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
@@ -137,10 +137,12 @@ final class Edits {
                 present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
     }
 
-    private static KafkaGroup withDoubtEnded(KafkaGroup next, KafkaGroup before, long stamp) {
+    /** A member may bring back a lost topic for as long as what followed the loss is kept. */
+    private static KafkaGroup withDoubtEnded(KafkaGroup next, KafkaGroup before, long stamp, long retentionMillis) {
         KafkaDoubt doubt = next.doubt();
         return doubt == null
                         || doubt.untilMillis() != KafkaDoubt.OPEN
+ || Stamps.toMillis(stamp - doubt.lostAfter()) < retentionMillis
                         || progressOf(before).containsAll(progressOf(next))
                 ? next
                 : next.with(new KafkaDoubt(doubt.lostAfter(), Stamps.toMillis(stamp)));
@@ -223,7 +225,8 @@ final class Edits {
                             + "' is new, or has been dropped or lost, so it must say where it starts: earliest, latest or a time.");
         }
         FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
-        return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
+        return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE)
+                .awaitingFeed(!start.isGiven() && start.stamp() != Stamps.NONE);
     }
 
     static Located checkStart(Located start) {

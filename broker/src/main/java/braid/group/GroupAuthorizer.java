@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
@@ -22,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param token null in a cluster without security, and for a node's own requests
  */
 record GroupAuthorizer(@Nullable Token token, ToGroup request) {
-    /** Returns the owner of a group that this request makes. */
+    /** Returns the owner of a group that this request makes. One that an admin of the cluster declares goes to its first consumer. */
     String owner() {
-        return token == null ? "" : token.owner();
+        return token == null || (request instanceof DeclareGroup && token.mayEverywhere(Level.ADMIN)) ? "" : token.owner();
     }
 
     /** Throws unless the request may be made of the group, which is null if there is none. */
     void check(@Nullable GroupRecord group) {
-        boolean manages = request instanceof SeekGroup || request instanceof DropGroup;
+        boolean manages = request instanceof SeekGroup || request instanceof DropGroup || request instanceof DeclareGroup;
         if (token == null
                 || (isOfFrontends() && group != null)
                 || (request instanceof ShowGroup && token.mayEverywhere(Level.SEE))

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.KafkaStart;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.Feed;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param seats one for every stream that the feed has ever had, since a rewind needs the retired ones too; or one for
  *     the whole feed
  * @param epochFloor null unless a worker has asked for higher epochs than the shard's stamps give
+ * @param awaitsFeed whether the shards of its feed may still stamp below the moment when it was made. See {@link Losses#closeFeed}
  */
 record GroupRecord(
         Kind kind,
@@ -38,7 +40,7 @@ record GroupRecord(
         List<Seat> seats,
         KafkaGroup kafka,
         @Nullable UncommittedWork uncommitted,
-        @Nullable EpochFloor epochFloor) {
+        @Nullable EpochFloor epochFloor, boolean awaitsFeed) {
     static final long NOBODY = 0;
 
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
@@ -112,7 +114,7 @@ record GroupRecord(
             List<Member> members,
             List<Seat> seats,
             KafkaGroup kafka) {
-        this(kind, owner, feed, start, members, seats, kafka, null, null);
+        this(kind, owner, feed, start, members, seats, kafka, null, null, false);
     }
 
     @Override
@@ -123,7 +125,11 @@ record GroupRecord(
     GroupRecord with(UncommittedWork work) {
         return work.equals(uncommitted())
                 ? this
-                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor);
+                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor, awaitsFeed);
+    }
+
+    GroupRecord awaitingFeed(boolean awaits) {
+        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaits);
     }
 
     /** Makes all grants from a stamp on have at least an epoch. */
@@ -131,7 +137,7 @@ record GroupRecord(
         return epoch <= epochAt(stamp)
                 ? this
                 : new GroupRecord(
-                        kind, owner, feed, start, members, seats, kafka, uncommitted, new EpochFloor(stamp, epoch));
+                        kind, owner, feed, start, members, seats, kafka, uncommitted, new EpochFloor(stamp, epoch), awaitsFeed);
     }
 
     long epochAt(long stamp) {
@@ -144,16 +150,16 @@ record GroupRecord(
     }
 
     GroupRecord withMembers(List<Member> others) {
-        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor)
+        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed)
                 .with(uncommitted().ofOnly(others));
     }
 
     GroupRecord withOwner(String other) {
-        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor);
+        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
     }
 
     GroupRecord withSeats(List<Seat> others) {
-        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor);
+        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed);
     }
 
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
@@ -167,7 +173,7 @@ record GroupRecord(
 
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
-        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor);
+        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed);
     }
 
     /** Returns {@link Located#trimmedBySize} of the group's start, for as long as any stream is reading from the earliest. */
@@ -185,7 +191,7 @@ record GroupRecord(
 
     GroupRecord withTrimmedBySize(long stamp) {
         Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
-        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor);
+        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
     }
 
     @Nullable
@@ -237,7 +243,6 @@ record GroupRecord(
                 kind,
                 feeds,
                 kafka.members().stream().map(KafkaMember::name).toList(),
-                owner,
-                kafka.countsAsLost());
+                owner, kafka.countsAsLost() && kafka.start() == KafkaStart.UNDECLARED);
     }
 }

@@ -58,21 +58,16 @@ final class Losses {
     }
 
     /**
-     * Holds back the answer that a group was made until its feed's shards stamp above its own. If the group is lost, all later writes
-     * are then above {@link #groupsLostAfter}, whatever the clocks show. A group that is made anew after a given stamp needs no such bound.
+     * Completes once a feed's shards stamp above a new group's own. If the group is lost, all later writes are then above
+     * {@link #groupsLostAfter}, whatever the clocks show. A group that is made anew after a given stamp needs no such bound.
      */
-    <T> CompletableFuture<T> onceFeedIsPast(Shard shard, Feed feed, @Nullable Located start, T answer) {
-        long made = shard.closedStamp();
-        if (start == null || start.isGiven() || start.stamp() == Stamps.NONE || start.stamp() >= made) {
-            return completedFuture(answer);
-        }
+    CompletableFuture<?> closeFeed(Shard shard, Feed feed) {
         BitSet shards = new BitSet();
         feed.markShards(feed.layout(), stream -> shards);
         return Futures.all(shards.stream()
-                        .filter(other -> other != shard.id())
-                        .mapToObj(other -> context.leaders().call(new ClosePast(other, made)))
-                        .toList())
-                .thenApply(closed -> answer);
+                .filter(other -> other != shard.id())
+                .mapToObj(other -> context.leaders().call(new ClosePast(other, shard.closedStamp())))
+                .toList());
     }
 
     CompletableFuture<Void> check(List<Cursor> given) {

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -96,12 +97,12 @@ final class Requests {
                     .thenCompose(feed -> coordinators
                             .of(shards.led(shard.id()), name)
                             .join(join, feed, permit)
-                            .thenCompose(joined -> losses.onceFeedIsPast(shard, feed, join.start(), joined)));
+                            .thenCompose(joined -> onceFeedIsPast(shard, name, feed, joined)));
         }
         if (request instanceof Advance advance) {
             return feedOf(advance)
                     .thenCompose(feed -> advance(coordinators.of(shards.led(shard.id()), name), advance, feed, permit)
-                            .thenCompose(saved -> losses.onceFeedIsPast(shard, feed, advance.start(), saved))
+                            .thenCompose(saved -> onceFeedIsPast(shard, name, feed, saved))
                             .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                                     ? losses.checkCommitWithoutGroup(shard, advance)
                                             .thenCompose(sound -> CompletableFuture.failedFuture(failure))
@@ -125,6 +126,9 @@ final class Requests {
                                     .thenCompose(noted -> CompletableFuture.failedFuture(failure))
                             : CompletableFuture.failedFuture(failure))
                     .thenCompose(sound -> sync(coordinators.of(shards.led(shard.id()), name), sync));
+        } else if (request instanceof DeclareGroup declare) {
+            return learnOfAcceptance(coordinator.ticket())
+                    .thenCompose(fresh -> declare(coordinators.of(shards.led(shard.id()), name), declare, permit));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
@@ -147,12 +151,31 @@ final class Requests {
         return sync.purpose() == Purpose.READ ? answer.thenCompose(synced -> pages.check(coordinator, synced)) : answer;
     }
 
+    /** Holds back every answer of a new group until one request has got its feed's shards past it. */
+    private <T> CompletableFuture<T> onceFeedIsPast(Shard shard, String name, Feed feed, T answer) {
+        GroupRecord made = coordinators.of(shards.led(shard.id()), name).register.stored();
+        if (made == null || !made.awaitsFeed()) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        return losses.closeFeed(shard, feed)
+                .thenCompose(closed -> coordinators
+                        .of(shards.led(shard.id()), name)
+                        .register
+                        .edit(group -> group != null && group.start().equals(made.start()) ? group.awaitingFeed(false) : group))
+                .thenApply(noted -> answer);
+    }
+
     /** An operator may just have accepted new groups. While the catalog is down, the doubt stays. */
+    private CompletableFuture<?> learnOfAcceptance(GroupTicket ticket) {
+        return ticket.mayBeOfALostGroup()
+                ? context.catalog().refresh().exceptionally(down -> null)
+                : CompletableFuture.completedFuture(null);
+    }
+
     private CompletableFuture<GroupTicket> ticket(Coordinator coordinator, GroupAuthorizer permit) {
-        CompletableFuture<?> current =
-                coordinator.register.stored() == null && coordinator.ticket().mayBeOfALostGroup()
-                        ? context.catalog().refresh().exceptionally(down -> null)
-                        : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> current = coordinator.register.stored() == null
+                ? learnOfAcceptance(coordinator.ticket())
+                : CompletableFuture.completedFuture(null);
         return current.thenCompose(fresh -> {
             Coordinator present = coordinators.of(shards.led(coordinator.shard.id()), coordinator.name);
             return read(present, permit, group -> present.ticket());
@@ -197,13 +220,13 @@ final class Requests {
                 });
     }
 
-    private static CompletableFuture<KafkaGroup> writeKafka(
+    private CompletableFuture<KafkaGroup> writeKafka(
             Coordinator coordinator, WriteKafkaGroup write, GroupAuthorizer permit) {
         List<KafkaGroup> written = new ArrayList<>();
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.stops);
+                            group, write, permit.owner(), coordinator.shard.closedStamp(), context.catalog().retentionMillis(), coordinator.stops);
                     permit.checkWrite(group, next);
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
@@ -240,6 +263,16 @@ final class Requests {
             coordinator.admitOnce(repeat ? coordinator.ticket() : seek.ticket());
             return repeat ? before : after;
         });
+    }
+
+    private CompletableFuture<GroupStatus> declare(Coordinator coordinator, DeclareGroup declare, GroupAuthorizer permit) {
+        return coordinator
+                .edit(permit, group -> {
+                    GroupRecord declared = Declaration.apply(group, declare, permit.owner(), coordinator);
+                    permit.checkWrite(group, declared);
+                    return coordinator.ifInTime(declare.ticket(), group, declared);
+                })
+                .thenApply(written -> statusOf(coordinator, Edits.existing(coordinator.register.stored(), declare.group())));
     }
 
     private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, GroupAuthorizer permit) {

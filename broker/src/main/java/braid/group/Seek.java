@@ -77,7 +77,7 @@ final class Seek {
     }
 
     /** The new revision makes a frontend that remembers the group read it again. */
-    private static KafkaGroup withOffsets(KafkaGroup group, List<KafkaOffset> moved) {
+    static KafkaGroup withOffsets(KafkaGroup group, List<KafkaOffset> moved) {
         Map<KafkaPartition, KafkaOffset> offsets = new LinkedHashMap<>();
         Stream.concat(group.offsets().stream(), moved.stream())
                 .forEach(offset -> offsets.put(new KafkaPartition(offset.feed(), offset.stream()), offset));

@@ -1,5 +1,7 @@
 package braid.topic;
 
+import static braid.model.Earliest.KEPT;
+import java.util.concurrent.atomic.LongAccumulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -136,7 +138,7 @@ final class Offsets {
                         bases.first(),
                         bases.bases(),
                         point.stranded,
-                        point.isTrimmedBySize));
+                        point.isTrimmedBySize, request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -160,13 +162,14 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> trimmed() {
-        return each((shard, set) -> leaders.call(new Earliest(shard, set))
-                        .thenCompose(last -> last.stamp() == Stamps.NONE
-                                ? completedFuture(0L)
-                                : count(new Count(shard, set, last.stamp()))))
+        LongAccumulator highest = new LongAccumulator(Math::max, Stamps.NONE);
+        return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenCompose(last -> {
+                    highest.accumulate(last.stamp());
+                    return last.stamp() == Stamps.NONE ? completedFuture(0L) : count(new Count(shard, set, last.stamp()));
+                }))
                 .thenApply(LongStream::sum)
                 .exceptionallyCompose(Offsets::retryIfTrimmed)
-                .thenApply(changes -> new Point(changes, Stamps.NONE));
+                .thenApply(changes -> new Point(changes, highest.get()));
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */
@@ -184,7 +187,7 @@ final class Offsets {
                             .mapToLong(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).through(), Math::max);
                     boolean isTrimmedBySize = first.changes > 0
-                            && !servesWhatIsKept()
+                            
                             && given.values().stream().anyMatch(GivenUp::isBySize);
                     return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
                                     ? completedFuture(first.changes)
@@ -192,11 +195,6 @@ final class Offsets {
                             .thenApply(
                                     old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
                 });
-    }
-
-    /** A feed with a stream for each shard is how Kafka's consumers ask for whatever a size limit has left. */
-    private boolean servesWhatIsKept() {
-        return !feed.isTable() && partitions.size() == 1;
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */

@@ -1,5 +1,12 @@
 package braid.client;
 
+import java.util.Collections;
+import static braid.protocol.Arguments.require;
+import braid.model.BraidException;
+import java.util.Collection;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.model.Earliest;
+import braid.protocol.AdminProtocol.SetEarliest;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
@@ -106,6 +113,11 @@ public final class Admin {
     /** Returns every table and feed, by name; see {@link Feed#isTable()}. */
     public CompletableFuture<List<Feed>> list() {
         return client.call(new ListFeeds()).thenApply(Feeds::feeds);
+    }
+
+    /** Says what Kafka consumers of a table or feed are owed when they start at the earliest offset, and returns the feed. */
+    public CompletableFuture<Feed> setEarliest(String feed, Earliest earliest) {
+        return once(ticket -> new SetEarliest(ticket, feed, earliest)).thenApply(Created::feed);
     }
 
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */
@@ -247,11 +259,56 @@ public final class Admin {
         return client.call(new AcceptNewGroups(0));
     }
 
-    /** Takes such groups for new from now on. A consumer of a lost one that returns later is told nothing. */
+    /** Returns the Kafka groups that were refused while they might be lost ones, and have committed nothing since. */
+    public CompletableFuture<List<String>> doubtedGroups() {
+        return client.groups()
+                .list()
+                .thenApply(all -> all.stream()
+                        .filter(GroupSummary::countsAsLost)
+                        .map(GroupSummary::name)
+                        .toList());
+    }
+
+    /** Does the same as {@link #acceptNewGroups(Collection, Collection)}, if there are no {@link #doubtedGroups}. */
     public CompletableFuture<GroupDoubt> acceptNewGroups() {
+        return acceptNewGroups(List.of(), List.of());
+    }
+
+    /**
+     * Takes unknown groups for new from now on. A consumer of a lost one that returns later is told nothing. Fails with
+     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named.
+     *
+     * @param lost those that were in use before the loss. They start at their oldest records once they are resumed
+     * @param fresh those that are new. They are dropped, and so start where their consumers ask
+     */
+    public CompletableFuture<GroupDoubt> acceptNewGroups(Collection<String> lost, Collection<String> fresh) {
+        require(Collections.disjoint(lost, fresh), "A group is either lost or new.");
+        Supplier<CompletableFuture<List<String>>> named =
+                () -> doubtedGroups().thenApply(doubted -> requireNamed(doubted, lost, fresh));
+        // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be refused.
         return previewAcceptNewGroups()
-                .thenCompose(doubt ->
-                        callIfWanted(new AcceptNewGroups(doubt.checksum())).thenApply(accepted -> doubt));
+                .thenCompose(doubt -> named.get()
+                        .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))
+                        .thenCompose(accepted -> named.get())
+                        .thenCompose(doubted -> Futures.all(doubted.stream()
+                                .filter(fresh::contains)
+                                .map(client.groups().onlyIf(stillWanted)::drop)
+                                .toList()))
+                        .thenApply(dropped -> doubt));
+    }
+
+    private static List<String> requireNamed(List<String> doubted, Collection<String> lost, Collection<String> fresh) {
+        List<String> unnamed = doubted.stream()
+                .filter(group -> !lost.contains(group) && !fresh.contains(group))
+                .toList();
+        if (!unnamed.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Only you know whether these Kafka groups were in use before the loss: %s. Name each with --lost, and it"
+                                    + " starts at its oldest records, or with --new, and it starts where its consumers ask.")
+                            .formatted(String.join(", ", unnamed)));
+        }
+        return doubted;
     }
 
     /** One that another has overtaken was not made and never will be, so it takes a new turn. */

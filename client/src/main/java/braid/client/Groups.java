@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.protocol.GroupProtocol.KafkaStart;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
@@ -106,6 +108,20 @@ public final class Groups {
     /** Returns who holds each stream, what it waits for, and its lag. */
     public CompletableFuture<GroupStatus> show(String group) {
         return client.call(new ShowGroup(group));
+    }
+
+    /**
+     * Gives a Kafka group an offset in every partition of a topic, so that it misses and repeats nothing before its first commit.
+     * It makes the group if need be. Fails with {@code ALREADY_EXISTS} if the group has had the topic.
+     */
+    public CompletableFuture<GroupStatus> declare(String group, String topic, Start start) {
+        return SeekPlanner.declaring(client, group, topic, start.forAllStreams())
+                .thenCompose(offsets -> change(group, ticket -> new DeclareGroup(group, KafkaStart.DECLARED, offsets, ticket)));
+    }
+
+    /** Makes a Kafka group that starts where its consumers' {@code auto.offset.reset} says, wherever it has not committed. */
+    public CompletableFuture<GroupStatus> declareClientStart(String group) {
+        return change(group, ticket -> new DeclareGroup(group, KafkaStart.CLIENT, List.of(), ticket));
     }
 
     /** Moves a group as {@link SeekOptions#to} says, and returns the group as it is then. */

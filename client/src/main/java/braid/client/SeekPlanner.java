@@ -45,6 +45,9 @@ final class SeekPlanner {
     private final List<Cursor> cursors;
     private final boolean preview;
 
+    /** A new group is owed what its consumers would be. One that an operator moves is told what it lacks. */
+    private boolean isNew;
+
     /** A Kafka group's record has no start that could say this. */
     private long trimmedBySizeMillis;
 
@@ -57,6 +60,14 @@ final class SeekPlanner {
         this.feedName = options.feed;
         this.cursors = start == null ? List.of() : start.cursors;
         this.preview = preview;
+    }
+
+    /** Returns the offsets at which a Kafka group begins a topic. */
+    static CompletableFuture<List<KafkaOffset>> declaring(BraidClient client, String group, String topic, Start start) {
+        GroupSummary summary = new GroupSummary(group, Kind.KAFKA, List.of(topic), List.of(), "", false);
+        SeekPlanner planner = new SeekPlanner(client, summary, SeekOptions.to(start).feed(topic), false);
+        planner.isNew = true;
+        return planner.plan().thenApply(SeekGroup::offsets);
     }
 
     CompletableFuture<SeekGroup> plan() {
@@ -199,7 +210,7 @@ final class SeekPlanner {
                         .thenCompose(
                                 at -> client.call(FindOffset.after(feed.id(), partition, Position.passed(at.stamp()))));
         return found.thenApply(point -> {
-            if (point.stranded() > 0) {
+            if (isNew ? point.passesOverChanges() : point.passesOverKeptChanges()) {
                 throw new BraidException(
                         ErrorCode.CURSOR_EXPIRED,
                         "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyNoBeginning()));

@@ -66,6 +66,7 @@ final class Rights {
         forUsersOfGroups(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
         forUsersOfGroups(GroupProtocol.KeepKafkaGroup.class, GroupProtocol.DropGroup.class);
         forUsersOfGroups(KafkaChecks.DrawLine.class);
+        forUsersOfGroups(GroupProtocol.DeclareGroup.class);
         byName(GroupProtocol.SeekGroup.class, (token, asked) -> {
             requireUserOfGroups(token);
             asked.offsets().forEach(offset -> require(token, Level.READ, offset.feed()));
@@ -92,6 +93,7 @@ final class Rights {
         byName(
                 ReadProtocol.Describe.class,
                 (token, asked) -> require(token, asked.toWrite() ? Level.WRITE : Level.SEE, asked.name()));
+        byName(AdminProtocol.SetEarliest.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
         byName(AdminProtocol.CreateFeed.class, (token, asked) -> {

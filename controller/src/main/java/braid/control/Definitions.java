@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.protocol.AdminProtocol.SetEarliest;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -82,6 +83,7 @@ final class Definitions {
         editor.serve(
                 CreateFeed.class,
                 request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
+        editor.serve(SetEarliest.class, request -> editor.decide(draft -> setEarliest(draft, request)));
         editor.serve(DropFeed.class, request -> editor.edit(draft -> drop(draft, request.feed())));
     }
 
@@ -243,6 +245,21 @@ final class Definitions {
                 table.delimiter(),
                 prefix);
         require(Bytes.utf8(prefix).length() <= Limits.KEY_BYTES, "A prefix has at most %d bytes.", Limits.KEY_BYTES);
+    }
+
+    private Created setEarliest(Draft draft, SetEarliest request) {
+        Feed feed = catalog.feed(request.feed());
+        if (feed == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "There is no table or feed named '" + request.feed() + "'. See 'braid feed list'.");
+        }
+        require(feed.prefixes().isEmpty(), "'%s' is a prefix feed, which has no Kafka topic.", feed.name());
+        if (feed.earliest() != request.earliest()) {
+            Definition stored = requireNonNull(catalog.definition(feed.id()));
+            draft.put(Schema.FEED, feed.id(), stored.with(stored.feed().withEarliest(request.earliest())));
+        }
+        editor.orders().confirm(draft, RequestOrdering.feed(feed.name()), request.ticket());
+        return new Created(feed.withEarliest(request.earliest()));
     }
 
     /** A feed that is gone already was dropped by an earlier attempt. */

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.Earliest;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
@@ -12,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Managing tables, feeds and nodes. Tags 120 to 159, 430 and 431.
+ * Managing tables, feeds and nodes. Tags 120 to 159, 430, 431 and 1081.
  *
  * <p>Every request is safe to repeat. One that could act twice, or undo a later one, carries a {@link Ticket}. A repeat
  * gets the first answer, and one that a later ticket has overtaken gets {@code CONFLICT}.
@@ -54,6 +55,9 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     @Tag(127)
     public record DropFeed(int feed) implements Request<Done> {}
+
+    @Tag(1081)
+    public record SetEarliest(long ticket, String feed, Earliest earliest) implements Request<Created> {}
 
     /** Gives a feed a new layout, or with {@code preview} only says what that would be. */
     @Tag(128)

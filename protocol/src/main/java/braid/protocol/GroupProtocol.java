@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups. Tags 180 to 199.
+ * Groups. Tags 180 to 199, and 1080.
  *
  * <p>A worker joins, and from then on always has a {@link Sync} open. Each one says all that the worker knows, and each
  * answer all that it must know, so any of them may be lost, late or repeated.
@@ -350,6 +350,21 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Where a Kafka group starts in a partition in which it has no offset. */
+    public enum KafkaStart {
+        /** Nobody has said. It gets older records wherever it might otherwise skip newer ones. */
+        UNDECLARED,
+        /** It was given an offset in every partition of its topics. Any other begins at 0, so it is read whole or refused. */
+        DECLARED,
+        /** Where its consumer says, as on Apache Kafka. */
+        CLIENT
+    }
+
+    /** Makes a Kafka group before its first consumer comes, or gives one its offsets in a topic that is new to it. */
+    @Tag(1080)
+    public record DeclareGroup(String group, KafkaStart start, List<KafkaOffset> offsets, GroupTicket ticket)
+            implements Request<GroupStatus>, ToGroup {}
+
     /** Forgets a group without workers. Answers with the group as it was. */
     @Tag(187)
     public record DropGroup(String group, boolean preview, GroupTicket ticket)
@@ -475,6 +490,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param givenAt for each of {@code begun}, the millisecond of the stamps from which its records are the members' to read, or 0 if the
      *     group's consumers choose their partitions, or have left the topic without an offset. Empty if that is not known
      * @param doubt the coordinator keeps it too
+     * @param start and this
      */
     @Tag(191)
     public record KafkaGroup(
@@ -488,9 +504,14 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             long forgottenBefore,
             boolean countsAsLost,
             List<Long> givenAt,
-            @Nullable KafkaDoubt doubt)
-            implements Message {
+            @Nullable KafkaDoubt doubt,
+ KafkaStart start) implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
+
+        /** Returns a group that is yet to be stored. */
+        public static KafkaGroup declared(KafkaStart start) {
+            return new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY, 0, List.of(), false, 0, false, List.of(), null, start);
+        }
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
             this(revision, members, offsets, state, 0, List.of(), false, 0, false, List.of());
@@ -517,8 +538,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    null);
+                    givenAt, null, KafkaStart.UNDECLARED);
         }
 
         public KafkaGroup with(KafkaDoubt newDoubt) {
@@ -532,8 +552,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    newDoubt);
+                    givenAt, newDoubt, start);
         }
 
         /** Returns {@link GroupTicket#lostAfter} for a topic that the group got at a millisecond, by its {@link #doubt}. */
@@ -552,8 +571,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    doubt);
+                    givenAt, doubt, start);
         }
 
         /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
@@ -573,12 +591,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                             false,
                             forgottenBefore,
                             countsAsLost,
-                            givenAt,
-                            doubt)
+                            givenAt, doubt, start)
                     .after(this);
         }
 
-        /** Takes over the progress and the doubt of the revision before. A group without offsets is as good as new. */
+        /** Takes over the progress, the doubt and the start of the revision before. A group without offsets is as good as new. */
         public KafkaGroup after(KafkaGroup before) {
             boolean had = before.hasProgress()
                     && !offsets.isEmpty()
@@ -593,8 +610,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     had,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    before.doubt);
+                    givenAt, before.doubt, before.start);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
@@ -608,8 +624,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    doubt);
+                    givenAt, doubt, start);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -627,15 +642,14 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt,
-                    doubt);
+                    givenAt, doubt, start);
         }
     }
 
     /**
      * A group was resumed after a loss that may have taken topics from its record. Those with which it comes back may be among them.
      *
-     * @param untilMillis the millisecond of the stamps in which it next committed progress, or {@link #OPEN}
+     * @param untilMillis the millisecond of the stamps in which it first committed progress over one retention after the loss, or {@link #OPEN}
      */
     public record KafkaDoubt(long lostAfter, long untilMillis) {
         public static final long OPEN = Long.MAX_VALUE;
@@ -652,17 +666,35 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param uncheckedAt {@link #CHECKED} if it is known to have existed when it was committed, and otherwise the
      *     millisecond of that. Only earlier releases stored such offsets, and the earliest with 0.
      * @param isStart whether the coordinator stored it as the place where a member began, and nobody committed it
+     * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
      */
     public record KafkaOffset(
-            String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart) {
+            String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart, @Nullable Long earlierEnd) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
             this(feed, stream, offset, metadata, identity, CHECKED, false);
         }
 
+        public KafkaOffset(String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart) {
+            this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null);
+        }
+
         public static KafkaOffset start(String feed, int stream, long offset, long identity) {
             return new KafkaOffset(feed, stream, offset, "", identity, CHECKED, true);
+        }
+
+        /** Returns whether the partition is known to have reached this offset. */
+        public boolean wasReached() {
+            return uncheckedAt == CHECKED && earlierEnd == null;
+        }
+
+        public KafkaOffset beyond(long end) {
+            return new KafkaOffset(feed, stream, offset, metadata, identity, uncheckedAt, isStart, end);
+        }
+
+        public KafkaOffset inFeed(long other) {
+            return new KafkaOffset(feed, stream, offset, metadata, other, uncheckedAt, isStart, earlierEnd);
         }
 
         public boolean isProgress() {
@@ -670,7 +702,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaOffset withUncheckedAt(long millis) {
-            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart);
+            return new KafkaOffset(feed, stream, offset, metadata, identity, millis, isStart, earlierEnd);
         }
     }
 }

@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.model.Earliest;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Cursor;
@@ -101,7 +102,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** The first change from which nothing has been trimmed, or {@link Offset#NONE} if that is still at the given stamp. */
         FIRST_KEPT,
         /**
-         * The number of trimmed changes, which takes no read of a log. It is below {@link #FIRST_KEPT} while one shard keeps
+         * The number of trimmed changes and the stamp of the last, which takes no read of a log. The number is below {@link #FIRST_KEPT} while one shard keeps
          * a change that is older than another's trimmed one.
          */
         TRIMMED,
@@ -139,6 +140,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param stranded for {@link Goal#EARLIEST}, how many changes before it are kept and within retention. They lie among
      *     changes that the size limit has taken from other shards, so no offset leads to them
      * @param isTrimmedBySize for {@link Goal#EARLIEST}, whether the size limit has taken a change before it within retention
+     * @param owed for {@link Goal#EARLIEST} the feed's setting. At any other point nothing before it is owed
      */
     @Tag(214)
     public record Offset(
@@ -149,35 +151,42 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             long first,
             List<Long> bases,
             long stranded,
-            boolean isTrimmedBySize)
-            implements Message {
+            boolean isTrimmedBySize, Earliest owed) implements Message {
         public static final long NONE = -1;
 
-        /** Returns whether a consumer that starts here would pass over a change within retention. */
+        /** Returns whether a consumer that starts here would pass over a change that it is owed. */
         public boolean passesOverChanges() {
-            return stranded > 0 || isTrimmedBySize;
+            return switch (owed) {
+                case YOUNG -> stranded > 0 || isTrimmedBySize;
+                case KEPT -> false;
+                case WHOLE -> changes > 0;
+            };
         }
 
-        /** Returns the offset for a consumer that wants all within retention. If it cannot have that, it is one that has expired. */
+        /** Returns whether some of those changes are still kept. */
+        public boolean passesOverKeptChanges() {
+            return stranded > 0 && passesOverChanges();
+        }
+
+        /** Returns the offset for a consumer that starts at the earliest. If it cannot have what it is owed, it is one that has expired. */
         public long beginning() {
             return passesOverChanges() ? 0 : Numbering.of(this).offsetAt(changes);
         }
 
         /** The same, for one that is owed nothing which has been removed. */
         public long beginningOfKept() {
-            return stranded > 0 ? 0 : Numbering.of(this).offsetAt(changes);
+            return passesOverKeptChanges() ? 0 : Numbering.of(this).offsetAt(changes);
         }
 
         public String whyNoBeginning() {
-            if (stranded == 0) {
-                return ("retention.size has removed changes before their retention was over. To go without them, seek to offset %d"
-                                + " or to a later time in the consumer. If 'braid group list' shows its group, you can instead stop it and run"
-                                + " 'braid group seek GROUP --feed TOPIC --stream PARTITION --to earliest --force'.")
-                        .formatted(beginningOfKept());
-            }
-            return ("%d kept changes lie among others that retention has removed, and Kafka cannot read across those."
-                            + " Read them with the library or HTTP, or go without them: seek to offset %d, or to a later time.")
-                    .formatted(stranded, Numbering.of(this).offsetAt(changes));
+            String cause = stranded > 0
+                    ? "%d kept changes lie among others that retention has removed, and Kafka cannot read across those. The library and HTTP can.".formatted(stranded)
+                    : owed == Earliest.WHOLE
+                            ? "Retention has removed changes, and the feed is set to '--earliest whole'."
+                            : "retention.size has removed changes before their retention was over.";
+            return ("%s To go without them, seek to offset %d or to a later time. To let all consumers do so, run"
+                            + " 'braid feed set TOPIC --earliest kept'.")
+                    .formatted(cause, Numbering.of(this).offsetAt(changes));
         }
     }
 

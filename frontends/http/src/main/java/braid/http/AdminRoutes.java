@@ -1,5 +1,7 @@
 package braid.http;
 
+import braid.model.Earliest;
+import braid.json.Declarations;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -37,10 +39,12 @@ final class AdminRoutes {
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
         routes.add(DELETE, "/v1/feeds/{feed}", AdminRoutes::dropFeed);
-        routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
+        routes.add(POST, "/v1/feeds/{feed}/set", AdminRoutes::setFeed);
+routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
         routes.add(POST, "/v1/feeds/{feed}/resize", AdminRoutes::resize);
         routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
-        routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
+        routes.add(POST, "/v1/groups/{group}/declare", AdminRoutes::declare);
+routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
     }
 
     private static void showStatus(Exchange exchange) {
@@ -115,6 +119,11 @@ final class AdminRoutes {
                 OK, admin(exchange).dropFeed(exchange.name()).thenApply(done -> Map.of("dropped", exchange.name())));
     }
 
+    private static void setFeed(Exchange exchange) throws IOException {
+        Earliest earliest = Earliest.parse(new Body(exchange, "earliest").text("earliest"));
+        exchange.reply(OK, admin(exchange).setEarliest(exchange.name(), earliest).thenApply(FeedView::of));
+    }
+
     private static void move(Exchange exchange) throws IOException {
         Body body = new Body(exchange, "from", "percent", "to", "preview");
         reshape(exchange, body, new Shape.Share(body.number("from"), body.number("percent"), body.number("to")));
@@ -135,6 +144,11 @@ final class AdminRoutes {
                 ? admin(exchange).previewReshape(exchange.name(), shape)
                 : admin(exchange).reshape(exchange.name(), shape);
         exchange.reply(OK, reshaped.thenApply(ReshapedView::of));
+    }
+
+    private static void declare(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "feed", "start");
+        exchange.reply(OK, Declarations.run(exchange.groups(), exchange.name(), body.optionalText("feed").orElse(null), body.text("start")));
     }
 
     private static void seek(Exchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -49,6 +50,8 @@ final class Claims {
 
     /** node-rdkafka gives no name of its own, so it cannot be told from kcat. */
     private static final Set<String> MAY_ROUND = Set.of("confluent-kafka-javascript", "librdkafka");
+
+    final OwnStarts ownStarts = new OwnStarts();
 
     private final Map<TopicPartition, Asked> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
@@ -153,6 +156,12 @@ final class Claims {
     boolean isOfADroppedFeed(TopicPartition name, long offset) {
         Claim known = committed.get(name);
         return known != null && offset > 0 && offset < known.numbering.first();
+    }
+
+    /** Returns the end by which {@link #toCommit} has refused an offset. */
+    long endAtCommit(TopicPartition name) {
+        Claim known = Objects.requireNonNull(committed.get(name));
+        return known.numbering.offsetAt(known.end);
     }
 
     /** Returns the offset to store, or refuses one that does not exist. */

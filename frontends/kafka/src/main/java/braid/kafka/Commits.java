@@ -171,7 +171,7 @@ final class Commits {
     }
 
     private static CompletableFuture<KafkaOffset> check(
-            Call<?> call, OutageCommit outage, Feed feed, TopicPartition name, long asked, String metadata) {
+            Call<OffsetCommitRequestData> call, OutageCommit outage, Feed feed, TopicPartition name, long asked, String metadata) {
         return call.caller()
                 .outages
                 .either(
@@ -179,8 +179,24 @@ final class Commits {
                         name.partition(),
                         () -> call.connection().claims.toCommit(call, feed, name, asked),
                         () -> outage.requireReached(feed, name.partition(), asked))
-                .thenApply(
-                        offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()));
+                .thenApply(offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()))
+                .exceptionallyCompose(failure -> asked > 0 && isMember(call) && Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
+                        ? beyondTheEnd(call, new KafkaOffset(name.topic(), name.partition(), asked, metadata, feed.identity()), failure)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * kafkajs moves a group through a member of its own, and reports success whatever that member is told. So its offset is stored,
+     * with the end that keeps it from skipping a record. See {@link StartOffsets#check}.
+     */
+    private static CompletableFuture<KafkaOffset> beyondTheEnd(
+            Call<OffsetCommitRequestData> call, KafkaOffset offset, Throwable refusal) {
+        return call.broker()
+                .coordinator
+                .find(call.broker(), call.caller(), call.request().groupId())
+                .thenCompose(stored -> stored.group.isKafkaJs(call.request().memberId())
+                        ? completedFuture(offset.beyond(call.connection().claims.endAtCommit(partitionOf(offset))))
+                        : CompletableFuture.failedFuture(refusal));
     }
 
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
@@ -237,7 +253,8 @@ final class Commits {
                             stored.group.begin(
                                     offsets.stream().map(KafkaOffset::feed).toList(), line);
                         }
-                        return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
+                        stored.keepOwnStarts(call);
+return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                     }
                     // An offset of a dropped feed sends the group to the new one's beginning, unless it has got
                     // further.
@@ -261,7 +278,7 @@ final class Commits {
         Claims claims = call.connection().claims;
         long origin =
                 claims.isOfADroppedFeed(name, offset.offset()) ? ~offset.identity() : claims.originOf(name, guess);
-        return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
+        return offset.inFeed(origin);
     }
 
     /** A member that is expelled forgets its positions, joins again, and is sent to the new feed's beginning. */
@@ -296,8 +313,7 @@ final class Commits {
                                 firstJoinMillis,
                                 each.generation() != last.number(),
                                 hasProgress,
-                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())),
-                                !record.members().isEmpty())));
+                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())), each.hasOwnStart(!record.members().isEmpty()))));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -322,9 +338,7 @@ final class Commits {
                         stored.getOrDefault(topic, Map.of()),
                         pasts.get(topic),
                         last.dropped().mayInclude(topic),
-                        ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
-                        !record.members().isEmpty(),
-                        isGuarded)
+                        ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)), record, isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics)
                 .thenCombine(
@@ -420,8 +434,7 @@ final class Commits {
             @Nullable Past past,
             boolean readADroppedFeed,
             GroupTicket ticket,
-            boolean hasMembers,
-            boolean isGuarded) {
+            KafkaGroup record, boolean isGuarded) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
                 .thenCompose(feed -> {
@@ -432,12 +445,13 @@ final class Commits {
                     return Futures.all(
                                     partitions.stream()
                                             .map(new StartOffsets(
-                                                    call.caller(), feed, stored, past, readADroppedFeed, ticket)::of)
+                                                    call.caller(), call.client(), record.start(), feed, stored, past, readADroppedFeed, ticket)::of)
                                             .toList())
                             .thenCompose(found -> {
+                                noteOwnStarts(call, feed, partitions, found);
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())
                                         .filter(i -> past != null
-                                                && hasMembers
+                                                && !record.members().isEmpty()
                                                 && (found.get(i).isFirst()
                                                         || (isGuarded
                                                                 && found.get(i).offset() != NO_OFFSET)))
@@ -479,6 +493,16 @@ final class Commits {
                                                 .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()))
                                         .toList()))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static void noteOwnStarts(
+            Call<OffsetFetchRequestData> call, Feed feed, List<Integer> partitions, List<Start> found) {
+        for (int i = 0; i < found.size(); i++) {
+            int partition = partitions.get(i);
+            if (found.get(i).equals(Start.NONE) && partition >= 0 && partition < Topics.partitionsOf(feed)) {
+                call.connection().claims.ownStarts.onNoOffset(call.request().groupId(), feed.name(), partition);
+            }
+        }
     }
 
     /**

@@ -91,6 +91,10 @@ final class EndChecks {
         return shards().stream().anyMatch(shard -> shard.isOverdue(micros));
     }
 
+    boolean hasOneShard() {
+        return shards().size() == 1;
+    }
+
     /** Returns a number that changes when one of the shards reports a trim. */
     long trimMark() {
         return shards().stream().mapToLong(ShardEnds::trimmedThrough).sum();

@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.BitSet;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -45,6 +48,7 @@ record Generation(
     /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}.
      *
      * @param isLeft whether no member had the topic in the last assignment
+     * @param ownStarts a bit for each partition in which a consumer has chosen its own start. Earlier releases stored none
      */
     record Beginning(
             String topic,
@@ -54,7 +58,7 @@ record Generation(
             long silentShards,
             long lostFrom,
             List<Reached> reached,
-            boolean isLeft) {
+            boolean isLeft, @Nullable Bytes ownStarts) {
         static Beginning of(String topic, JoinPoint moment, int generation) {
             return new Beginning(
                     topic,
@@ -63,17 +67,30 @@ record Generation(
                     moment.lastJoinMillis(),
                     moment.silentShards(),
                     0,
-                    moment.reached(),
-                    false);
+                    moment.reached(), false, Bytes.EMPTY);
         }
 
         /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
         Beginning ended() {
-            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom, reached, isLeft);
+            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom, reached, isLeft, ownStarts);
         }
 
         Beginning left(boolean left) {
-            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, left);
+            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, left, ownStarts);
+        }
+
+        /** Returns the partitions with a start of a consumer's own. Earlier releases took that for granted in a group with members. */
+        IntPredicate hasOwnStart(boolean hasMembers) {
+            return ownStarts == null ? partition -> hasMembers : BitSet.valueOf(ownStarts.copy())::get;
+        }
+
+        Beginning withOwnStarts(BitSet partitions) {
+            if (ownStarts == null) {
+                return this;
+            }
+            BitSet all = BitSet.valueOf(ownStarts.copy());
+            all.or(partitions);
+            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, isLeft, Bytes.of(all.toByteArray()));
         }
 
         Beginning withLossAfter(long stamp) {
@@ -84,8 +101,7 @@ record Generation(
                     lastJoinMillis,
                     silentShards,
                     Math.min(stamp, lostAfter()) + 1,
-                    reached,
-                    isLeft);
+                    reached, isLeft, ownStarts);
         }
 
         /** Returns {@link GroupTicket#lostAfter} as it was when a consumer found the group stopped. */
@@ -144,6 +160,10 @@ record Generation(
         List<Beginning> doubted =
                 all.values().stream().map(each -> each.withLossAfter(stamp)).toList();
         return new Generation(number, protocolType, protocol, leader, seats, doubted, droppedBits, outsiders);
+    }
+
+    Generation with(Collection<Beginning> others) {
+        return new Generation(number, protocolType, protocol, leader, seats, List.copyOf(others), droppedBits, outsiders);
     }
 
     DroppedTopics dropped() {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -124,6 +125,11 @@ final class Group {
         return Optional.ofNullable(members.get(id)).filter(member -> member.profile.isGuarded());
     }
 
+    boolean isKafkaJs(String id) {
+        Member member = members.get(id);
+        return member != null && SkipGuard.isKafkaJs(member.profile.protocols());
+    }
+
     /** Returns the size of what its members have sent. */
     long bytes() {
         return members.values().stream()
@@ -168,6 +174,13 @@ final class Group {
     void begin(Collection<String> topics, StampBarrier line) {
         topics.forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, JoinPoint.of(line), generation)));
         saveThen(() -> {});
+    }
+
+    /** Notes the partitions, by topic, in which a consumer has chosen its own start. Returns all beginnings, which the caller stores. */
+    Collection<Beginning> onOwnStarts(Map<String, BitSet> chosen) {
+        chosen.forEach((topic, partitions) ->
+                beginnings.computeIfPresent(topic, (same, beginning) -> beginning.withOwnStarts(partitions)));
+        return beginnings.values();
     }
 
     /** Notes a consumer that uses the group and is no member. */

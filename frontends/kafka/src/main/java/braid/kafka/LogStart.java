@@ -13,6 +13,9 @@ final class LogStart {
     private final Partition partition;
     private long position;
 
+    /** If not, the position is only a lower bound. */
+    private boolean isExact;
+
     /** That of the last trimmed change, by which the shards can say that nothing has changed. */
     private long stamp = Offset.NONE;
 
@@ -25,13 +28,14 @@ final class LogStart {
     LogStart(Partition partition, boolean isEmpty) {
         this.partition = partition;
         this.position = isEmpty ? 0 : Offset.NONE;
+        this.isExact = isEmpty;
     }
 
     boolean isKnown() {
-        return position != Offset.NONE;
+        return isExact;
     }
 
-    /** Returns the offset of the first kept record, or the end if there is none. */
+    /** Returns the offset of the first kept record, or the end if there is none, or that it is not known. */
     long offset() {
         if (!isKnown()) {
             return FetchPosition.UNKNOWN;
@@ -62,7 +66,8 @@ final class LogStart {
                     partition.find(exactly ? Goal.FIRST_KEPT : Goal.TRIMMED, stamp),
                     first -> {
                         position = Math.max(position, first.changes());
-                        stamp = exactly ? first.stamp() : stamp;
+                        isExact = exactly || needsNoRead(first);
+ stamp = exactly ? first.stamp() : stamp;
                         trimMark = askedAtMark;
                         dueAt = now + REFRESH_MICROS;
                         partition.onEnd(position);
@@ -71,5 +76,13 @@ final class LogStart {
                     refusal -> ended.complete(null));
         }
         return lookup;
+    }
+
+    /** Returns whether the number of trimmed changes is enough. It is not if one shard may keep a change from before another's trim. */
+    private boolean needsNoRead(Offset trimmed) {
+        return trimmed.stamp() == stamp
+                || trimmed.changes() == 0
+                || trimmed.changes() >= partition.end()
+                || partition.endChecks.hasOneShard();
     }
 }

@@ -150,8 +150,11 @@ final class MembershipRequests {
                 stored -> {
                     stored.watchTopics(call.caller());
                     stored.watchOffsets(call, request.memberId());
-                    return completedFuture(reply.apply(stored.group.heartbeat(
-                            request.memberId(), request.groupInstanceId(), request.generationId())));
+                    Errors error = stored.group.heartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
+                    if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
+                        stored.keepOwnStarts(call);
+                    }
+                    return completedFuture(reply.apply(error));
                 },
                 reply);
     }

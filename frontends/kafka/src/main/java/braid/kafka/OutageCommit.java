@@ -44,7 +44,7 @@ final class OutageCommit {
                     .find(call.broker(), call.caller(), call.request().groupId());
         }
         return group.thenApply(stored -> stored.offsetIn(new TopicPartition(feed.name(), partition))
-                .filter(last -> last.identity() == feed.identity() && last.uncheckedAt() == KafkaOffset.CHECKED)
+                .filter(last -> last.identity() == feed.identity() && last.wasReached())
                 .map(KafkaOffset::offset)
                 .orElse(0L));
     }

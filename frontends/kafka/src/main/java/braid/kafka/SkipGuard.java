@@ -39,10 +39,13 @@ final class SkipGuard {
                                 || call.head().clientId().startsWith(name));
     }
 
-    /** Under a {@code clientId} of the program's own, kafkajs is still known by the name of its assignor. */
     static boolean isNeededFor(Call<?> call, List<Member.Protocol> protocols) {
-        return isNeededFor(call)
-                && protocols.stream().noneMatch(each -> each.name().equals("RoundRobinAssigner"));
+        return isNeededFor(call) && !isKafkaJs(protocols);
+    }
+
+    /** Under a {@code clientId} of the program's own, kafkajs is still known by the name of its assignor. */
+    static boolean isKafkaJs(List<Member.Protocol> protocols) {
+        return protocols.stream().anyMatch(each -> each.name().equals("RoundRobinAssigner"));
     }
 
     /** Returns the number, never 0, under which shards remember the beginnings that they have given to clients of this id. */

@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import braid.protocol.KafkaProtocol.ClaimOffset;
+import java.util.function.IntPredicate;
+import braid.protocol.GroupProtocol.KafkaStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -25,15 +28,18 @@ import org.jspecify.annotations.Nullable;
  * for a group that is new to a partition with older records. librdkafka and kafkajs commit nothing for a partition that
  * gave them no record, and would skip whatever came to it while they were away. So such a partition resumes at its
  * beginning, which misses nothing whichever way {@code auto.offset.reset} is set. The coordinator is never told that
- * setting.
+ * setting, but an operator can declare a group's start, and nothing is inferred then.
  *
+ * @param reader see {@link ClaimOffset}
  * @param committed the group's offsets under the topic's name, by partition
  * @param past what the group has done so far, if it was ever given the topic
  * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
  * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
 record StartOffsets(
-        Caller caller,
+ Caller caller,
+ long reader,
+ KafkaStart declared,
         Feed feed,
         Map<Integer, KafkaOffset> committed,
         @Nullable Past past,
@@ -46,7 +52,8 @@ record StartOffsets(
      *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
      * @param lostAfter as in a ticket, if the group was stopped by a loss while it had the topic
-     * @param hasMembers if not, its consumers assign, and the one that asks may be new though others have committed
+     * @param hasOwnStart the partitions in which a consumer has chosen its own start. One that wanted what had been removed by then
+     *     got the error. In any other, the one that asks may be new though others have committed
      */
     record Past(
             JoinPoint since,
@@ -54,7 +61,7 @@ record StartOffsets(
             boolean hasRebalanced,
             boolean hasProgress,
             long lostAfter,
-            boolean hasMembers) {}
+            IntPredicate hasOwnStart) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {
@@ -71,7 +78,8 @@ record StartOffsets(
         long lostAfter = past == null ? ticket.lostAfter() : Math.min(ticket.lostAfter(), past.lostAfter);
         return byRecord(partition)
                 .thenCompose(start -> isUsable(committed.get(partition))
-                                || start.equals(Start.ZERO)
+                                || declared != KafkaStart.UNDECLARED
+ || start.equals(Start.ZERO)
                                 || !exists(partition)
                                 || lostAfter == GroupTicket.NOTHING_LOST
                         ? completedFuture(start)
@@ -111,14 +119,14 @@ record StartOffsets(
         }
         if (offset != null && isUsable(offset)) {
             Start stored = new Start(offset.offset(), false);
-            return offset.uncheckedAt() == KafkaOffset.CHECKED || offset.offset() == 0
+            return offset.wasReached() || offset.offset() == 0
                     ? completedFuture(stored)
                     : caller.outages.either(feed, partition, () -> check(offset, stored), Outages::refusal);
         }
-        if (!exists(partition)) {
+        if (!exists(partition) || declared == KafkaStart.CLIENT) {
             return completedFuture(Start.NONE);
         }
-        if (readADroppedFeed || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
+        if (declared == KafkaStart.DECLARED || readADroppedFeed || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
             return completedFuture(Start.ZERO);
         }
         if (past == null) {
@@ -137,6 +145,17 @@ record StartOffsets(
      */
     private CompletableFuture<Start> check(KafkaOffset offset, Start stored) {
         int partition = offset.stream();
+        Long earlierEnd = offset.earlierEnd();
+        if (earlierEnd != null) {
+            // The claim's refusal is stored, so the fetch fails even if the partition grows just before it.
+            return caller.client
+                    .call(new ClaimOffset(feed.id(), partition, offset.offset(), reader, Offset.NONE))
+                    .thenApply(reached -> new Start(earlierEnd, false))
+                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
+                                    || Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                            ? completedFuture(stored)
+                            : CompletableFuture.failedFuture(failure));
+        }
         return caller.offset(feed, partition, Goal.LATEST, offset.offset())
                 .thenCompose(end -> {
                     long position = Numbering.of(end).positionOf(offset.offset());
@@ -208,7 +227,7 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
             boolean keepsOlder = first.changes() < older || first.passesOverChanges();
             boolean isOwedAll = allCameAfterFirstJoin && !first.passesOverChanges();
-            long beginning = allCameAfterFirstJoin || !past.hasMembers ? first.beginning() : first.beginningOfKept();
+            long beginning = allCameAfterFirstJoin || !past.hasOwnStart.test(partition) ? first.beginning() : first.beginningOfKept();
             return keepsOlder && !isOwedAll && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
                     : new Start(Math.min(beginning, Numbering.of(first).offsetAt(older)), !keepsOlder);

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import java.util.Optional;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
@@ -26,23 +28,30 @@ import org.apache.kafka.common.utils.Utils;
  * heartbeat or commit, and would until then apply newer records to a copy with lost ones.
  *
  * <p>A fetch names no group, so a consumer is known by its host and its {@code client.id}. Others may share both, which is why it is made
- * to wait, and gets no final error here.
+ * to wait, and gets no final error here. The loss may also have taken a group's record of its consumers. So until an operator has
+ * accounted for all groups, only the consumers of those that have been resumed may go on.
  */
 final class StoppedReaders {
     private static final long ASK_AGAIN_MICROS = 1_000_000;
 
-    /** A group that cannot be read for so long may have any consumer. */
+    /** A stopped group that cannot be read for so long may have any consumer, and a running one none. */
     private static final long READ_MICROS = 1_000_000;
 
-    private record Stopped(Set<String> topics, LongPredicate consumers) {}
+    /** The Kafka groups at one moment, and for the topics that were asked about, the consumers of their stopped or running ones. */
+    private record Listing(List<GroupSummary> groups, Map<Choice, CompletableFuture<List<Consumers>>> read) {}
+
+    private record Choice(String topic, boolean stopped) {}
+
+    private record Consumers(String group, LongPredicate include) {}
 
     private final FrontendContext context;
     private final BraidClient client;
-    private CompletableFuture<Map<String, Stopped>> groups = completedFuture(Map.of());
+    private CompletableFuture<Listing> listing = completedFuture(new Listing(List.of(), new HashMap<>()));
     private int recoveries;
     private long catalogEpoch;
     private long askedAt;
     private boolean hasRefused;
+    private int underWay;
 
     StoppedReaders(FrontendContext context, BraidClient client) {
         this.context = context;
@@ -59,56 +68,78 @@ final class StoppedReaders {
             return completedFuture(claim);
         }
         long consumer = consumerOf(call);
-        return KafkaErrors.orElse(
-                stoppedAfter(claim.numbering().recoveries()).thenApply(stopped -> {
-                    stopped.forEach((name, group) -> {
-                        if (group.consumers.test(consumer)
-                                && group.topics.contains(claim.feed().name())) {
+        String topic = claim.feed().name();
+        int known = claim.numbering().recoveries();
+        CompletableFuture<Void> checked = listAfter(known)
+                .thenCompose(all -> groupOf(consumer, all, new Choice(topic, true))
+                        .thenAccept(stopped -> stopped.ifPresent(name -> {
                             throw new BraidException(
                                     ErrorCode.UNAVAILABLE,
                                     "Its host and client.id are those of a consumer of group '%s', so it waits for 'braid group resume'."
                                             .formatted(name));
-                        }
-                    });
-                    return claim;
-                }),
-                why -> {
-                    hasRefused = true;
-                    throw new BraidException(ErrorCode.UNAVAILABLE, why.getMessage());
-                });
+                        }))
+                        .thenCompose(none -> context.hasGroupsInDoubt(known)
+                                ? groupOf(consumer, all, new Choice(topic, false))
+                                        .thenAccept(running -> running.orElseThrow(StoppedReaders::unknown))
+                                : completedFuture(null)));
+        return KafkaErrors.orElse(checked.thenApply(passed -> claim), why -> {
+            hasRefused = true;
+            throw new BraidException(ErrorCode.UNAVAILABLE, why.getMessage());
+        });
     }
 
-    /** Only another recovery adds to the answer, so it is kept for as long as it holds up nobody. */
-    private CompletableFuture<Map<String, Stopped>> stoppedAfter(int count) {
+    private static BraidException unknown() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "It may belong to a group that a restore or a recovery has lost, so it waits for 'braid group accept-new'.");
+    }
+
+    /** Only another recovery stops a group, so the answer is kept for as long as it holds up nobody. */
+    private CompletableFuture<Listing> listAfter(int count) {
         long now = context.loop().nowMicros();
         if (count > recoveries
                 || catalogEpoch != context.catalogEpoch()
-                || (hasRefused && groups.isDone() && now - askedAt > ASK_AGAIN_MICROS)) {
+                || (hasRefused && underWay == 0 && now - askedAt > ASK_AGAIN_MICROS)) {
             recoveries = count;
             catalogEpoch = context.catalogEpoch();
             askedAt = now;
             hasRefused = false;
-            groups = client.groups().listAfter(count).thenCompose(this::readStopped);
+            listing = counted(client.groups().listAfter(count))
+                    .thenApply(all -> new Listing(
+                            all.stream().filter(group -> group.kind() == Kind.KAFKA).toList(), new HashMap<>()));
         }
-        return groups;
+        return listing;
+    }
+
+    private CompletableFuture<Optional<String>> groupOf(long consumer, Listing all, Choice choice) {
+        return all.read
+                .computeIfAbsent(choice, same -> counted(read(all.groups, choice)))
+                .thenApply(groups -> groups.stream()
+                        .filter(group -> group.include.test(consumer))
+                        .map(Consumers::group)
+                        .findFirst());
     }
 
     /** Reads one after another, since each may take a mebibyte. */
-    private CompletableFuture<Map<String, Stopped>> readStopped(List<GroupSummary> all) {
-        Map<String, Stopped> found = new HashMap<>();
+    private CompletableFuture<List<Consumers>> read(List<GroupSummary> all, Choice choice) {
+        List<Consumers> found = new ArrayList<>();
         CompletableFuture<Void> read = completedFuture(null);
         for (GroupSummary group : all) {
-            if (group.stopped() && group.kind() == Kind.KAFKA) {
+            if (group.stopped() == choice.stopped && group.feeds().contains(choice.topic)) {
                 read = read.thenCompose(before -> Futures.<LongPredicate>within(
                                 context.loop(),
                                 READ_MICROS,
                                 consumersOf(group.name()).thenApply(known -> known::contains),
-                                any -> true))
-                        .thenAccept(consumers ->
-                                found.put(group.name(), new Stopped(Set.copyOf(group.feeds()), consumers)));
+                                any -> choice.stopped))
+                        .thenAccept(consumers -> found.add(new Consumers(group.name(), consumers)));
             }
         }
         return read.thenApply(done -> found);
+    }
+
+    private <T> CompletableFuture<T> counted(CompletableFuture<T> question) {
+        underWay++;
+        return question.whenComplete((answer, failure) -> underWay--);
     }
 
     /** A group that the caller may not use has none of its consumers. */

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.BitSet;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -124,6 +125,19 @@ final class StoredGroup {
     CompletableFuture<Void> keep(List<KafkaOffset> given) {
         given.forEach(this::put);
         return write();
+    }
+
+    /** Stores where the consumer on a connection has chosen its own start. A rebalance may be under way, of which nothing is stored. */
+    void keepOwnStarts(Call<?> call) {
+        Map<String, BitSet> chosen = call.connection().claims.ownStarts.take(name, group);
+        if (chosen.isEmpty()) {
+            return;
+        }
+        Bytes noted = Generation.decode(state).with(group.onOwnStarts(chosen)).encode();
+        if (!noted.equals(state)) {
+            state = noted;
+            var unused = write();
+        }
     }
 
     CompletableFuture<Void> delete(List<TopicPartition> partitions) {

@@ -89,6 +89,17 @@ class SaramaTest {
         assertThat(cluster.nodes.running()).noneMatch(node -> cluster.hasLogged(node, "a bug in Braid"));
     }
 
+    @Test
+    void groupStartsWhereItWasDeclared() throws Exception {
+        cluster.createTable("bills", 1);
+        cluster.write("bills", 0, 2);
+        cluster.braid.await(cluster.braid.groups().declare("bills", "bills", Start.latest()));
+        cluster.write("bills", 2, 3);
+        cluster.braid.await(cluster.braid.writer().put("bills", "k", "last"));
+
+        assertThat(read("bills")).containsExactly("2", "last");
+    }
+
     private void setRetention(Duration retention) {
         var admin = cluster.braid.admin();
         cluster.braid.await(admin.previewSettings(retention, null, null).thenCompose(admin::changeSettings));

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.model.Earliest;
 import static java.util.stream.Collectors.joining;
 
 import braid.client.Admin;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
             FeedCommand.Create.class,
             FeedCommand.ListAll.class,
             FeedCommand.Show.class,
+ FeedCommand.Change.class,
             ReshapeCommand.Move.class,
             ReshapeCommand.Resize.class,
             ReshapeCommand.Rebalance.class,
@@ -36,14 +38,14 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand {
     private static String text(List<FeedView> feeds) {
         return Output.table(
-                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT"),
+                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST"),
                 feeds.stream()
                         .map(feed -> List.of(
                                 feed.name(),
                                 String.join(",", feed.tables()),
                                 feed.prefixes().isEmpty() ? "-" : String.join(" ", feed.prefixes()),
                                 feed.streams(),
-                                feed.layout()))
+                                feed.layout(), feed.earliest()))
                         .toList());
     }
 
@@ -135,6 +137,28 @@ final class FeedCommand {
                                             .collect(joining("; "))))
                             .toList());
             output().print(detail, text(List.of(detail.feed())) + "\n" + streams);
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = "Say what a Kafka consumer that starts at the earliest offset is owed. If that is gone, it gets an error.",
+            footer = "  braid feed set orders --earliest whole")
+    static final class Change extends ClientCommand {
+        @Parameters(paramLabel = "FEED", description = "A feed or a table.")
+        String name = "";
+
+        @Option(
+                names = "--earliest",
+                required = true,
+                paramLabel = "OWED",
+                description = "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
+        String earliest = "";
+
+        @Override
+        void run(BraidClient client) {
+            FeedView feed = FeedView.of(client.await(client.admin().setEarliest(name, Earliest.parse(earliest))));
+            output().print(feed, text(List.of(feed)));
         }
     }
 

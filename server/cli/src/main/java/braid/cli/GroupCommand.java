@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.json.Declarations;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Groups;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             GroupCommand.ListAll.class,
             GroupCommand.Show.class,
-            GroupCommand.Seek.class,
+            GroupCommand.Declare.class,
+GroupCommand.Seek.class,
             GroupCommand.Resume.class,
             GroupCommand.Drop.class,
             GroupCommand.AcceptNew.class
@@ -85,6 +87,38 @@ final class GroupCommand {
                             group,
                             headline(group) + "\n\n"
                                     + Output.table(List.of("STREAM", "WORKER", "LAG", "AGE", ""), rows));
+        }
+    }
+
+    @Command(
+            name = "declare",
+            description = {
+                "Say where a Kafka group starts in a topic, before its consumers come to it.",
+                "It then misses and repeats nothing before its first commit."
+            },
+            footer = {
+                "  braid group declare billing --feed orders --start latest",
+                "  braid group declare dashboard --start client"
+            })
+    static final class Declare extends ClientCommand {
+        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        String name = "";
+
+        @Option(names = "--feed", paramLabel = "FEED", description = "The topic.")
+        @Nullable
+        String feed;
+
+        @Option(
+                names = "--start",
+                required = true,
+                paramLabel = "START",
+                description = "earliest, latest, a time or an age. Or client: in all topics, auto.offset.reset decides wherever the group has not committed.")
+        String start = "";
+
+        @Override
+        void run(BraidClient client) {
+            GroupView group = client.await(Declarations.run(client.groups(), name, feed, start));
+            output().print(group, feed == null ? "Group '" + name + "' starts where its consumers say." : headline(group));
         }
     }
 
@@ -260,13 +294,21 @@ final class GroupCommand {
                 "First see that 'braid group list' has all of yours. A lost one that returns later is told nothing.",
                 "Without --force it only shows where groups may be lost."
             },
-            footer = "  braid group accept-new --force")
+            footer = {"  braid group accept-new --force", "  braid group accept-new --lost billing --new trial --force"})
     static final class AcceptNew extends ClientCommand {
-        private static final String EXCEPTION =
-                "The exception is a Kafka group whose join was refused before the acceptance. It goes on counting as lost,"
-                        + " so drop it if it is new. Such groups: ";
-
         record Accepted(boolean applied, List<Integer> shards, List<String> refused) {}
+
+        @Option(
+                names = "--lost",
+                paramLabel = "GROUP",
+                description = "A refused Kafka group that was in use before the loss. It starts at its oldest records. May be repeated.")
+        List<String> lost = new ArrayList<>();
+
+        @Option(
+                names = "--new",
+                paramLabel = "GROUP",
+                description = "A refused Kafka group that is new. It starts where its consumers ask. May be repeated.")
+        List<String> fresh = new ArrayList<>();
 
         @Option(names = "--force", description = "Do it.")
         boolean force;
@@ -274,12 +316,9 @@ final class GroupCommand {
         @Override
         void run(BraidClient client) {
             Admin admin = client.admin();
-            List<String> refused = client.await(client.groups().list()).stream()
-                    .filter(GroupSummary::countsAsLost)
-                    .map(GroupSummary::name)
-                    .toList();
-            GroupDoubt doubt = client.await(force ? admin.acceptNewGroups() : admin.previewAcceptNewGroups());
-            List<Integer> shards = doubt.shards();
+            List<String> refused = client.await(admin.doubtedGroups());
+            List<Integer> shards = client.await(force ? admin.acceptNewGroups(lost, fresh) : admin.previewAcceptNewGroups())
+                    .shards();
             String verdict = force
                     ? "Groups that are not known now count as new."
                     : "Nothing has changed. Add --force once 'braid group list' has all of yours.";
@@ -287,10 +326,10 @@ final class GroupCommand {
                     ? "No group is in doubt."
                     : "A restore or a recovery may have lost groups of %s.\n%s"
                             .formatted(Words.shards(shards), verdict);
-            String exception = EXCEPTION + (refused.isEmpty() ? "none" : String.join(", ", refused)) + ".";
-            output().print(
-                            new Accepted(force, shards, refused),
-                            doubt.checksum() == 0 ? state : state + "\n" + exception);
+            String toName = force || refused.isEmpty()
+                    ? ""
+                    : "\nThese Kafka groups were refused, so name each with --lost or --new: " + String.join(", ", refused) + ".";
+            output().print(new Accepted(force, shards, refused), state + toName);
         }
     }
 

@@ -73,6 +73,28 @@ class GroupCommandTest {
     }
 
     @Test
+    void anOperatorSaysWhereKafkaConsumersStart(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            Shell shell = new Shell(cluster.servers());
+            shell.run("table", "create", "orders").succeeded();
+            shell.run("put", "orders", "before", "1").succeeded();
+
+            shell.run("group", "declare", "billing", "--feed", "orders", "--start", "latest").succeeded();
+            shell.run("put", "orders", "after", "2").succeeded();
+            assertThat(shell.run("group", "show", "billing").succeeded()).contains("Lag: 1 change,");
+            shell.run("group", "declare", "billing", "--feed", "orders", "--start", "latest")
+                    .failedWith(ErrorCode.ALREADY_EXISTS, "group seek");
+            shell.run("group", "declare", "audit", "--start", "latest").failedWith(ErrorCode.INVALID_ARGUMENT, "feed");
+            shell.run("group", "declare", "dashboard", "--start", "client").succeeded();
+
+            shell.run("feed", "set", "orders", "--earliest", "whole").succeeded();
+            assertThat(shell.run("feed", "show", "orders").succeeded()).contains("whole");
+            shell.run("feed", "set", "orders", "--earliest", "all").failedWith(ErrorCode.INVALID_ARGUMENT, "kept");
+            shell.run("feed", "set", "order", "--earliest", "kept").failedWith(ErrorCode.NOT_FOUND, "order");
+        }
+    }
+
+    @Test
     void anOperatorAcceptsNewGroupsAfterARestore(@TempDir Path folder) {
         try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
             Shell shell = new Shell(cluster.servers());
@@ -81,7 +103,7 @@ class GroupCommandTest {
 
             assertThat(shell.run("group", "accept-new").succeeded()).contains("may have lost groups", "--force");
             assertThat(shell.run("group", "accept-new", "--force").succeeded())
-                    .contains("now count as new", "drop it if it is new");
+                    .contains("now count as new");
             assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
         }
     }

@@ -41,6 +41,7 @@ public final class FrontendContext {
     private final EventExecutor thread;
     private final Confirmations confirmations;
     private volatile int recoveries;
+    private volatile boolean hasGroupsInDoubt;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -127,6 +128,11 @@ public final class FrontendContext {
         return recoveries;
     }
 
+    /** Returns whether one of so many recoveries, or a later one, may have lost groups for which no operator has accounted. */
+    public boolean hasGroupsInDoubt(int knownRecoveries) {
+        return recoveries < knownRecoveries || hasGroupsInDoubt;
+    }
+
     /** See {@link Confirmations#confirm}. The answer comes on the loop. */
     CompletableFuture<Void> confirm(BitSet shards, int known) {
         return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
@@ -200,7 +206,10 @@ public final class FrontendContext {
 
     private void followRecoveries() {
         Catalog catalog = shared.node.context().catalog();
-        Runnable count = () -> recoveries = catalog.recoveries().size();
+        Runnable count = () -> {
+            hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
+            recoveries = catalog.recoveries().size();
+        };
         catalog.onChange(count);
         count.run();
     }

@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.client.Admin;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.client.Start;
 import static braid.model.Invariants.check;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -21,6 +24,7 @@ import java.util.stream.IntStream;
 /** The Kafka consumers of a run: some that come and go by themselves, and a group whose members crash. */
 final class KafkaReaders implements Readers {
     private static final int LONE_CONSUMERS = 3;
+    private static final long DECLARING_MICROS = 1_000_000;
 
     private final SimCluster cluster;
     private final Feed feed;
@@ -32,6 +36,7 @@ final class KafkaReaders implements Readers {
     private final List<SimKafkaMember> members = new ArrayList<>();
     private final KafkaTeam team;
     private CompletableFuture<?> resumption = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> acceptance = CompletableFuture.failedFuture(new IllegalStateException("Not asked yet"));
     private boolean settled;
 
     /** Keeps their machines in {@code clients}. The group must see every change if the run {@code keepsAll}. */
@@ -47,6 +52,31 @@ final class KafkaReaders implements Readers {
             lone.add(consumer(i, cluster.random().nextInt(Math.min(2, partitions)), EARLIEST_TIMESTAMP));
         }
         team = KafkaTeam.of(cluster, feed, keepsAll);
+        if (cluster.random().nextBoolean()) {
+            hireTeam();
+        } else {
+            cluster.operatorHost
+                    .loop()
+                    .schedule(cluster.random().nextLong(DECLARING_MICROS), () -> declare(keepsAll || cluster.random().nextBoolean()));
+        }
+    }
+
+    /** If the answer is lost or a refusal, the members start all the same, and are held to less. */
+    private void declare(boolean atEarliest) {
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                cluster.operator.groups().declare(team.name(), feed.name(), atEarliest ? Start.earliest() : Start.latest()),
+                declared -> {
+                    for (StreamStatus stream : declared.streams()) {
+                        team.log().onDeclared(stream.stream(), stream.offset());
+                        team.committed()[stream.stream()] = stream.offset();
+                    }
+                    hireTeam();
+                },
+                refusal -> hireTeam());
+    }
+
+    private void hireTeam() {
         IntStream.range(0, cluster.random().nextInt(1, 4)).forEach(seat -> members.add(hire()));
     }
 
@@ -135,9 +165,14 @@ final class KafkaReaders implements Readers {
         List<SimKafkaConsumer> ofGroup =
                 members.stream().flatMap(member -> member.consumers.stream()).toList();
         long covered = ofGroup.stream().map(each -> each.partition).distinct().count();
-        return team.log().isToldIfDue()
-                && (team.log().isExcused()
-                        || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)))
+        boolean isTeamDone = team.log().isToldIfDue()
+                && (team.log().isExcused() || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)));
+        if (isTeamDone && cluster.history.loss() != null && acceptance.isCompletedExceptionally()) {
+            // Consumers without a group wait for this.
+            acceptance = cluster.operator.admin().acceptNewGroups(List.of(team.name()), List.of());
+        }
+        return isTeamDone
+                && (cluster.history.loss() == null || (acceptance.isDone() && !acceptance.isCompletedExceptionally()))
                 && lone.stream().allMatch(each -> each.isStopped() || isAtTheEnd(each));
     }
 

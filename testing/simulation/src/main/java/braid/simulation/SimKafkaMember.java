@@ -193,6 +193,9 @@ final class SimKafkaMember {
                         require(stored.errorCode());
                         int partition = stored.partitionIndex();
                         withoutOffset.set(partition, stored.committedOffset() < 0);
+                        if (stored.committedOffset() < 0) {
+                            team.log().onNoOffset(partition);
+                        }
                         long offset = Math.max(0, stored.committedOffset());
                         check(
                                 offset >= acknowledged[partition] || cluster.history.loss() != null,

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Earliest;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Policy;
@@ -80,6 +81,7 @@ public final class Simulation {
         Feed changes =
                 cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
+        Feed topic = world.await(cluster.operator.admin().setEarliest(changes.name(), cluster.pick(List.of(Earliest.values()))));
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -108,10 +110,12 @@ public final class Simulation {
         // A Kafka team must see every change. The others may be told instead that one was trimmed or lost.
         boolean withTeams = !cluster.plan.trims() && !disastrous;
         List<Readers> others = new ArrayList<>(List.of(new Turnover(cluster, changes, clients, log)));
-        others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
+        others.add(new HttpReaders(cluster, changes, clients));
+        // These accept new groups at their end, so they come after all other groups.
+        others.add(new KafkaReaders(cluster, topic, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
-        others.add(new HttpReaders(cluster, changes, clients));
+        
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {

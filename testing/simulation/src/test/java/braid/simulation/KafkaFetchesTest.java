@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Earliest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.KafkaProtocol.ClaimOffset;
@@ -117,7 +118,17 @@ final class KafkaFetchesTest extends Story {
     /** So kafka-go does without a group, and tells its program nothing. */
     @ExpectedToFail
     void readerThatRaisesAnExpiredOffsetToTheBeginningIsRefused() {
+        assertThat(errorAtTheBeginningAfterAnExpiry(Earliest.YOUNG)).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void readerThatRaisesAnExpiredOffsetIsRefusedByAFeedThatOwesItsWholeHistory() {
+        assertThat(errorAtTheBeginningAfterAnExpiry(Earliest.WHOLE)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    private Errors errorAtTheBeginningAfterAnExpiry(Earliest owed) {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(10)), SMALL), 20, 1);
+        world.await(cluster.operator.admin().setEarliest(changes.name(), owed));
         save("key");
         pass(30);
         var request = new ListOffsetsRequestData()
@@ -132,7 +143,7 @@ final class KafkaFetchesTest extends Story {
                 .get(0)
                 .offset();
 
-        assertThat(errorAt(Math.max(0, first), "")).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+        return errorAt(Math.max(0, first), "");
     }
 
     private void beginAboveTheNumbersOfJavaScript() {
@@ -142,6 +153,7 @@ final class KafkaFetchesTest extends Story {
             node(0).host.kill();
             restore(List.of(node(0).host.disk().copy()), Duration.ZERO);
         }
+        world.await(cluster.operator.admin().acceptNewGroups());
         writer = new SimWriter(cluster);
         save("key");
     }

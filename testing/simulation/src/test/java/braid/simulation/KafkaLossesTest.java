@@ -86,7 +86,7 @@ final class KafkaLossesTest extends Story {
     }
 
     @Test
-    void norDoesOneThatARestoreHasLostWhole() {
+    void groupThatARestoreHasLostWholeGetsNoOffsetAndCannotCommitUntilItIsResumed() {
         start(6, 2, 20, 1);
         var copies = backUp();
         assertThat(commitFromOutside(changes.name())).isEqualTo(Errors.NONE);
@@ -145,8 +145,8 @@ final class KafkaLossesTest extends Story {
     }
 
     /** Its fetch is that of a consumer without a group. */
-    @ExpectedToFail
-    void norDoesOneOfWhichTheBackupKnowsNothing() {
+    @Test
+    void consumerOfWhichTheBackupKnowsNothingGetsNoNewerRecordUntilNewGroupsAreAccepted() {
         start(6, 2, 20, 1);
         var copies = backUp();
         var consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
@@ -154,7 +154,11 @@ final class KafkaLossesTest extends Story {
         restore(copies, Duration.ZERO);
         put();
 
-        assertThat(fetch(consumer, node(0), 0)).as(ExpectedToFail.SYMPTOM).noneMatch(KafkaLossesTest::hasRecords);
+        assertThat(fetch(consumer, node(0), 0)).noneMatch(KafkaLossesTest::hasRecords);
+        pass(30);
+        assertThat(fetch(consumer, node(0), 0)).noneMatch(KafkaLossesTest::hasRecords);
+        world.await(cluster.operator.admin().acceptNewGroups());
+        await(() -> hasRecords(fetch(consumer, node(0), 0).get(0)));
     }
 
     /** No group knows the consumer. The partition in which it has read a lost record is the slower to answer. */
@@ -162,6 +166,7 @@ final class KafkaLossesTest extends Story {
     void errorOfOnePartitionComesBeforeTheNewerRecordsOfAnother() {
         start(3, 2, 20, 2);
         restore(backUp(), Duration.ZERO);
+        world.await(cluster.operator.admin().acceptNewGroups());
         writer = new SimWriter(cluster);
         save(2, this::keyOfStream);
         network.intercept((from, to, envelope, wire) -> {
@@ -189,6 +194,7 @@ final class KafkaLossesTest extends Story {
         var record = new KafkaGroup(0, List.of(), List.of(offset), Bytes.EMPTY);
         world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
         restore(backUp(), Duration.ZERO);
+        world.await(cluster.operator.admin().acceptNewGroups());
         writer = new SimWriter(cluster);
         save(keyOfStream(0));
         survivor = followerOf(RECOVERED);

@@ -66,21 +66,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a Kafka group is told to start in the two partitions of a topic. "No offset" sends it to the end. */
-final class KafkaStartsTest extends Story {
-    private static final String TOPIC = "changes";
-    private static final String ADDED = "added";
-    private static final long NO_OFFSET = -1;
-    private static final int SHARDS = 2;
-
-    private final String group = IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> "team" + i)
-            .filter(name -> GroupRouter.shardOf(name, SHARDS) == 0)
-            .findFirst()
-            .orElseThrow();
-    private SimKafkaClient kafka;
-    private SimNode coordinator;
-    private String member = "";
-    private int generation = -1;
+final class KafkaStartsTest extends KafkaGroupStory {
     private List<SimNode> lost;
 
     @ParameterizedTest
@@ -421,8 +407,9 @@ final class KafkaStartsTest extends Story {
 
     /** No consumer asks while the group is stopped. The backup does not know that it has added a topic. */
     @Test
-    void resumedGroupSkipsNothingInTheTopicsWithWhichItComesBack() {
-        start(3, SHARDS, 20, 2);
+    void resumedGroupSkipsNothingInTheTopicsThatItBringsBackWithinARetention() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofMinutes(5)), SMALL), 20, 2);
+        world.await(cluster.operator.admin().createFeed("new", List.of("orders"), 2));
         world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
         world.await(cluster.operator.admin().createFeed("later", List.of("orders"), 2));
         connect();
@@ -441,7 +428,13 @@ final class KafkaStartsTest extends Story {
         commit(TOPIC, "", 2, 2);
         assertThat(starts(ADDED)).containsExactly(0L, 0L);
         join(TOPIC, ADDED, "later");
-        assertThat(starts("later")).containsExactly(NO_OFFSET, NO_OFFSET);
+        assertThat(starts("later")).containsExactly(0L, 0L);
+
+        pass(300);
+        save(2, this::keyOfStream);
+        commit(TOPIC, "", 3, 3);
+        join(TOPIC, ADDED, "later", "new");
+        assertThat(starts("new")).containsExactly(NO_OFFSET, NO_OFFSET);
     }
 
     @ParameterizedTest
@@ -619,121 +612,6 @@ final class KafkaStartsTest extends Story {
     }
 
     @Test
-    void groupIsNotStartedBehindKeptRecordsThatALimitOfSizeHasCutOff() {
-        start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
-        Table quiet = cluster.createTable("quiet", 20, "", 1);
-        for (int i = 0; i < 20; i++) {
-            world.await(cluster.operator.writer().put(quiet.name(), "key" + i, "kept"));
-        }
-        var oldest = new FindOffset(quiet.id(), 0, Goal.EARLIEST, 0);
-        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
-        while (world.await(cluster.operator.call(oldest)).stranded() == 0) {
-            IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
-            pass(15);
-        }
-        connect();
-
-        join(quiet.name());
-
-        assertThat(starts(quiet.name()).get(0)).isEqualTo(NO_OFFSET);
-    }
-
-    @Test
-    void norBehindRemovedOnesUntilItIsSoughtThereAndTold() {
-        startWithAQuietTableAndASizeLimit();
-        floodOutTheQuietTable();
-        connect();
-
-        join("quiet");
-        assertThat(starts("quiet").get(0)).isEqualTo(NO_OFFSET);
-
-        pass(700);
-        var moved = world.await(cluster.operator.groups().seek(group, Start.earliest()));
-        assertThat(moved.group().trimmedBySize()).isPresent();
-        assertThat(starts("quiet").get(0)).isEqualTo(1);
-    }
-
-    @Test
-    void groupThatResumesIsOwedNothingThatTheLimitTookBeforeItsJoin() {
-        startWithAQuietTableAndASizeLimit();
-        floodOutTheQuietTable();
-        connect();
-        join(TOPIC, "quiet");
-        commit(TOPIC, "", 5);
-        world.await(cluster.operator.writer().put("quiet", "news", "kept"));
-
-        join(TOPIC, "quiet");
-
-        assertThat(starts("quiet").get(0)).isEqualTo(1);
-    }
-
-    @Test
-    void secondWorkerThatAssignsIsNotStartedBehindRemovedRecords() {
-        commitInOnePartitionAndLoseTheOtherToTheLimit(false);
-
-        assertThat(starts("pinned")).as("0 has expired").containsExactly(1L, 0L);
-
-        var behind = SeekOptions.to(Start.earliest()).feed("pinned").stream(1);
-        world.await(cluster.operator.groups().seek(group, behind));
-        assertThat(starts("pinned")).as("as the refusal advises").containsExactly(1L, 1L);
-    }
-
-    @ExpectedToFail
-    void norIsAMemberThatFirstAsksAfterAnotherHasCommitted() {
-        commitInOnePartitionAndLoseTheOtherToTheLimit(true);
-
-        assertThat(starts("pinned").get(1)).as(ExpectedToFail.SYMPTOM).isIn(NO_OFFSET, 0L);
-    }
-
-    /** It was first started after the trim. Its commit and its question are those of the two workers above. */
-    @ExpectedToFail
-    void consumerThatAssignsAtTheLatestRestartsWithoutAnError() {
-        commitInOnePartitionAndLoseTheOtherToTheLimit(false);
-
-        List<Long> starts = starts("pinned");
-
-        assertThat(starts.get(0)).isOne();
-        assertThat(starts.get(1)).as(ExpectedToFail.SYMPTOM).isIn(NO_OFFSET, 1L);
-    }
-
-    private void commitInOnePartitionAndLoseTheOtherToTheLimit(boolean asAMember) {
-        startWithAQuietTableAndASizeLimit();
-        world.await(cluster.operator.admin().createTable("pinned", 20, "", 2));
-        world.await(cluster.operator.writer().put("pinned", keyIn(1), "trimmed"));
-        var oldest =
-                new FindOffset(world.await(cluster.operator.describe("pinned")).id(), 1, Goal.EARLIEST, 0);
-        floodOutTheQuietTable();
-        assertThat(world.await(cluster.operator.call(oldest)).isTrimmedBySize()).isTrue();
-        world.await(cluster.operator.writer().put("pinned", keyIn(0), "kept"));
-        connect();
-        if (asAMember) {
-            join("pinned");
-        }
-        commit("pinned", "", 1);
-    }
-
-    private void startWithAQuietTableAndASizeLimit() {
-        start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
-        Table quiet = cluster.createTable("quiet", 20, "", 1);
-        world.await(cluster.operator.writer().put(quiet.name(), keyOfShardOne(quiet), "trimmed"));
-    }
-
-    private void floodOutTheQuietTable() {
-        while (!read(ReadOptions.feed("quiet").untilNow()).isEmpty()) {
-            IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
-            pass(15);
-        }
-    }
-
-    private static String keyOfShardOne(Table table) {
-        return IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "last" + i)
-                .filter(key -> table.shardOf(table.partitionOf(Bytes.utf8(key))) == 1)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    @Test
     void seekMovesATopicWithoutCommitsToo() {
         leaveWithAQuietTopic();
 
@@ -766,25 +644,10 @@ final class KafkaStartsTest extends Story {
         save(2, this::keyOfStream);
     }
 
-    /** Its successor is the first to be given the added topic. */
-    private void replaceTheMember() {
-        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
-        member = "";
-        join(TOPIC, ADDED);
-    }
-
     private void assertMustAskAgain() {
         assertThat(fetch(TOPIC).topics().get(0).partitions())
                 .hasSize(2)
                 .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
-    }
-
-    private void connect() {
-        kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
-        var find = new FindCoordinatorRequestData().setKey(group);
-        coordinator =
-                node(world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class))
-                        .nodeId());
     }
 
     private void restartNeighbour() {
@@ -851,76 +714,6 @@ final class KafkaStartsTest extends Story {
         pass(2);
     }
 
-    private void join() {
-        join(TOPIC);
-    }
-
-    private void join(String... topics) {
-        join(List.of(topics), List.of(topics));
-    }
-
-    private void join(List<String> named, List<String> given) {
-        var join = new JoinGroupRequestData()
-                .setMemberId(member)
-                .setGroupId(group)
-                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
-                .setSessionTimeoutMs(600_000)
-                .setRebalanceTimeoutMs(600_000);
-        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(named));
-        join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
-        JoinGroupResponseData joined = call(join, 3, JoinGroupResponseData.class);
-        member = joined.memberId();
-        generation = joined.generationId();
-        var both = new Assignment(given.stream()
-                .flatMap(topic -> Stream.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1)))
-                .toList());
-        var sync =
-                new SyncGroupRequestData().setGroupId(group).setMemberId(member).setGenerationId(generation);
-        sync.assignments()
-                .add(new SyncGroupRequestAssignment()
-                        .setMemberId(member)
-                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
-        assertThat(call(sync, 3, SyncGroupResponseData.class).errorCode()).isZero();
-    }
-
-    /** Commits in the first so many partitions. */
-    private void commit(String topic, String metadata, long... offsets) {
-        assertThat(tryCommit(topic, metadata, offsets)).containsOnly(Errors.NONE);
-    }
-
-    private List<Errors> tryCommit(String topic, String metadata, long... offsets) {
-        List<OffsetCommitRequestPartition> partitions = IntStream.range(0, offsets.length)
-                .mapToObj(partition -> new OffsetCommitRequestPartition()
-                        .setPartitionIndex(partition)
-                        .setCommittedOffset(offsets[partition])
-                        .setCommittedMetadata(metadata))
-                .toList();
-        var request = new OffsetCommitRequestData()
-                .setGroupId(group)
-                .setMemberId(member)
-                .setGenerationIdOrMemberEpoch(generation)
-                .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
-        return call(request, 8, OffsetCommitResponseData.class).topics().get(0).partitions().stream()
-                .map(answer -> Errors.forCode(answer.errorCode()))
-                .toList();
-    }
-
-    private OffsetFetchResponseData fetch(String topic) {
-        var request = new OffsetFetchRequestData()
-                .setGroupId(group)
-                .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0, 1))));
-        return call(request, 7, OffsetFetchResponseData.class);
-    }
-
-    private List<Long> starts(String topic) {
-        List<OffsetFetchResponsePartition> partitions =
-                fetch(topic).topics().get(0).partitions();
-        assertThat(partitions).allMatch(each -> each.errorCode() == Errors.NONE.code());
-        return partitions.stream()
-                .map(OffsetFetchResponsePartition::committedOffset)
-                .toList();
-    }
-
     /** Commits as release 0.3.0 did. */
     private void storeUnchecked(long first, long second) {
         List<KafkaOffset> offsets = List.of(
@@ -936,11 +729,4 @@ final class KafkaStartsTest extends Story {
                 .toList();
     }
 
-    private KafkaGroup stored() {
-        return world.await(cluster.operator.call(new ReadKafkaGroup(group)));
-    }
-
-    private <R extends ApiMessage> R call(ApiMessage request, int version, Class<R> reply) {
-        return world.await(kafka.call(SimNode.kafkaAddressOf(coordinator.id()), request, version, reply));
-    }
 }

@@ -114,8 +114,8 @@ final class KafkaWatermarksTest extends Story {
         assertThat(answer.highWatermark()).isEqualTo(8);
     }
 
-    @ExpectedToFail
-    void soDoesThatOfAnIdlePartitionOfSeveralShards() {
+    @Test
+    void logStartOfAnIdlePartitionOfSeveralShardsIsUnknownRatherThanTooLow() {
         start(new Plan(3, 2, keeping(Duration.ofSeconds(640)), SMALL), 20, 1);
         consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         for (int second = 0; second < 120; second++) {
@@ -124,6 +124,7 @@ final class KafkaWatermarksTest extends Story {
         }
 
         long[] end = {120};
+ assertThat(world.await(send(end)).get(0).logStartOffset()).isZero();
         for (long earliest = 0; earliest < end[0]; ) {
             earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)))
                     .beginning();
@@ -131,9 +132,11 @@ final class KafkaWatermarksTest extends Story {
                 world.await(send(end));
             }
             long start = world.await(send(end)).get(0).logStartOffset();
-            assertThat(start).isNotNegative();
-            assertThat(start).as(ExpectedToFail.SYMPTOM).isGreaterThanOrEqualTo(earliest);
+            if (start != -1) {
+                assertThat(start).isGreaterThanOrEqualTo(earliest);
+            }
         }
+        assertThat(world.await(send(end)).get(0).logStartOffset()).as("once nothing is left").isEqualTo(end[0]);
     }
 
     /** Java's client skips an end of -1 and refuses an answer that lacks a partition. librdkafka does the opposite. */

@@ -124,7 +124,7 @@ final class LostGroupsTest extends Story {
         put(0, "unread");
         assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
 
-        world.await(client.admin().acceptNewGroups());
+        world.await(client.admin().acceptNewGroups(List.of(inLostShard), List.of()));
 
         assertThat(kafkaStartOnceResumed(inLostShard)).isZero();
         assertThat(world.await(client.groups().list()))
@@ -134,30 +134,27 @@ final class LostGroupsTest extends Story {
     }
 
     @Test
-    void aNewKafkaGroupThatHasBeenToldCountsAsNewOnceItIsDropped() {
+    void aKafkaGroupThatHasBeenToldStartsWhereItAsksOnceItIsNamedAsNew() {
         loseAllOfShardOne();
         put(0, "older");
         assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
 
-        world.await(client.admin().acceptNewGroups());
-        world.await(client.groups().drop(inLostShard));
+        world.await(client.admin().acceptNewGroups(List.of(), List.of(inLostShard)));
 
         assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.NONE);
         assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
     }
 
     /** It asks just as a lost group does, so only the operator can tell them apart. */
-    @ExpectedToFail
-    void aNewKafkaGroupThatHasBeenToldCountsAsNewWithoutADrop() {
+    @Test
+    void newGroupsAreNotAcceptedWhileARefusedKafkaGroupIsUnnamed() {
         loseAllOfShardOne();
         put(0, "older");
         assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
 
-        world.await(client.admin().acceptNewGroups());
+        assertThatThrownBy(() -> world.await(client.admin().acceptNewGroups())).hasMessageContainingAll(inLostShard, "--lost", "--new");
 
-        assertThat(kafkaStartOnceResumed(inLostShard))
-                .as(ExpectedToFail.SYMPTOM)
-                .isEqualTo(-1);
+        assertThat(world.await(client.admin().previewAcceptNewGroups()).shards()).containsExactly(1);
     }
 
     @Test

@@ -183,7 +183,7 @@ final class NewGroupsTest extends Story {
     }
 
     /** The first join makes the group, but does not get the feed's shard to stamp above that. */
-    @ExpectedToFail
+    @Test
     void aLostGroupSkipsNothingUnderASlowClockThoughItsFirstJoinFailed() {
         feed = GroupSetbacks.tableIn(cluster, 0);
         leaderOf(0).setClockOffset(Duration.ofMinutes(-1));
@@ -201,8 +201,9 @@ final class NewGroupsTest extends Story {
             });
             var first = client.joinAsync(options);
             await(first::isDone);
-            world.await(world.await(client.joinAsync(options)).leave());
+            assertThat(first).isCompletedExceptionally();
             network.intercept(null);
+            world.await(world.await(client.joinAsync(options)).leave());
             world.await(client.writer().put(feed, "owed", "value"));
         });
 
@@ -211,7 +212,7 @@ final class NewGroupsTest extends Story {
         pass(60);
         world.await(client.writer().put(feed, "later", "value"));
 
-        assertThat(workOnce(options)).as(ExpectedToFail.SYMPTOM).startsWith("owed");
+        assertThat(workOnce(options)).startsWith("owed");
     }
 
     private Start startBeforeAnOutage() {

@@ -187,6 +187,7 @@ final class PinnedTablesTest extends Story {
         pass(3);
         world.await(ForcedRecovery.ofShard(cluster.operator.admin(), 1));
         assertThat(saved()).hasSize(2);
+        world.await(cluster.operator.admin().acceptNewGroups());
 
         Record first = firstRecordFrom(0);
         Record kept = firstRecordFrom(first.offset() + 1);

@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import braid.model.Earliest;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,12 +204,12 @@ class UnevenTrimsTest extends Story {
         assertKafkaIsRefusedFromEarliest();
     }
 
-    @ExpectedToFail
-    void aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept() {
-        List<Write> quiet = floodOneShard();
-        assertThat(consume(changes, 0, EARLIEST_TIMESTAMP))
-                .as(ExpectedToFail.SYMPTOM)
-                .containsAll(quiet);
+    @Test
+    void aKafkaConsumerThatIsOwedOnlyWhatIsKeptStartsWhereNothingIsMissing() {
+        floodOneShard();
+        assertThat(consume(owing(changes, Earliest.KEPT), 0, EARLIEST_TIMESTAMP))
+                .isNotEmpty()
+                .isEqualTo(readToEnd(reader()).changes.stream().skip(20).toList());
     }
 
     /** With one stream the partition has two shards, and with two it has one. */
@@ -237,7 +238,7 @@ class UnevenTrimsTest extends Story {
                 .isPositive();
     }
 
-    @ExpectedToFail
+    @Test
     void aKafkaConsumerOfAFeedWithAStreamForEachShardIsToldWhatTheLimitHasRemoved() {
         floodOneShard();
         Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
@@ -245,7 +246,7 @@ class UnevenTrimsTest extends Story {
         Offset first = world.await(cluster.operator.call(new FindOffset(byShard.id(), 1, Goal.EARLIEST, 0)));
 
         assertThat(first.changes()).isPositive();
-        assertThat(first.beginning()).as(ExpectedToFail.SYMPTOM).isZero();
+        assertThat(first.beginning()).isZero();
     }
 
     @Test
@@ -322,9 +323,9 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
-    void aTopicWithAPartitionForEachShardIsReadWholeFromEarliest() {
+    void aTopicWithAPartitionForEachShardCanGiveAllThatIsKept() {
         floodOneShard();
-        Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+        Feed byShard = owing(cluster.createFeed("by-shard", List.of("orders"), List.of(), 2), Earliest.KEPT);
         List<Write> got = new ArrayList<>(consume(byShard, 0, EARLIEST_TIMESTAMP));
         got.addAll(consume(byShard, 1, EARLIEST_TIMESTAMP));
         assertThat(got).isEqualTo(readToEnd(reader()).changes);
@@ -402,6 +403,12 @@ class UnevenTrimsTest extends Story {
                 new SimKafkaConsumer(cluster, cluster.newHost("consumer"), changes, 0, EARLIEST_TIMESTAMP, got::add);
         await(() -> consumer.isStopped() || !got.isEmpty());
         assertThat(got).isEmpty();
+    }
+
+    private Feed owing(Feed feed, Earliest earliest) {
+        Feed changed = world.await(cluster.operator.admin().setEarliest(feed.name(), earliest));
+        pass(1);
+        return changed;
     }
 
     private List<Write> consume(Feed feed, int partition, long offset) {

@@ -225,7 +225,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
             scene.awaitAnswers(AuditRun.PATIENCE);
             return scene.failures.get() == failures;
         });
-        scene.retrying("accept new groups", () -> faults.ask(Admin::acceptNewGroups));
+        scene.retrying("accept new groups", () -> faults.ask(admin -> admin.doubtedGroups().thenCompose(lost -> admin.acceptNewGroups(lost, List.of()))));
         scene.lost(restore, complete, from, until, commanded, done);
         resumeKafkaGroups();
     }

@@ -1,5 +1,6 @@
 package braid.kafka.peers;
 
+import braid.model.Earliest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,6 +31,8 @@ class FlinkTest extends Peers {
 
     /** The manual's start. */
     private OffsetsInitializer start = OffsetsInitializer.offsets(Map.of());
+
+    private Earliest owed = Earliest.YOUNG;
 
     private static final class Note implements MapFunction<String, String> {
         @Override
@@ -96,11 +99,20 @@ class FlinkTest extends Peers {
         expectToFail(() -> assertThat(failure).isNotNull());
     }
 
+    @Test
+    void aJobWithTheDefaultStartIsToldByAFeedThatOwesItsWholeHistory() throws Exception {
+        start = OffsetsInitializer.earliest();
+        owed = Earliest.WHOLE;
+        assertThat(resumeAfterAnEmptyPartitionHasLostARecord()).hasStackTraceContaining("TopicAuthorizationException");
+        assertThat(SEEN).doesNotContain(51);
+    }
+
     /** Returns the job's failure, or null if it reads on. */
     private Throwable resumeAfterAnEmptyPartitionHasLostARecord() throws Exception {
         braid.await(braid.admin().createTable("orders", 200));
         braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
-        write(0, 1);
+        braid.await(braid.admin().setEarliest("changes", owed));
+write(0, 1);
         JobClient first = start(new Configuration());
         await(
                 "a checkpoint",

@@ -1,5 +1,6 @@
 package braid.simulation.check;
 
+import org.jspecify.annotations.Nullable;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.check.Promises.require;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /**
  * What a Kafka group was given, committed and was told, in a run that may trim or lose changes. No commit may carry it past
- * a record that no member got. If any member got a lost change, one must get an error, and the group commits no newer one until an operator has resumed it.
+ * a record that no member got. If any member got a lost change, one must get an error, and no member gets a newer one until an operator has resumed it.
  */
 public final class KafkaGroupLog {
     private record Delivery(int partition, long offset, Write write) {}
@@ -23,7 +24,8 @@ public final class KafkaGroupLog {
     private final List<Delivery> deliveries = new ArrayList<>();
     private final Map<Integer, BitSet> positions = new HashMap<>();
     private final Map<Integer, Integer> firstCommits = new HashMap<>();
-    private final BitSet wentOnByItself = new BitSet();
+    private @Nullable Delivery firstUnpermitted;
+    private boolean isDeclared;
     private boolean isTold;
     private boolean isResumed;
     private boolean isStopped;
@@ -32,8 +34,22 @@ public final class KafkaGroupLog {
         this.history = history;
     }
 
+    /** The group is owed every record from this offset on, whether or not it has committed. */
+    public void onDeclared(int partition, long offset) {
+        isDeclared = true;
+        firstCommits.put(partition, (int) (offset % SHIFT_STEP));
+    }
+
+    public void onNoOffset(int partition) {
+        require(!isDeclared || history.loss() != null, "A declared Kafka group was left to choose its start", partition);
+    }
+
     public void onRecord(int partition, long offset, Write write) {
-        deliveries.add(new Delivery(partition, offset, write));
+        Delivery delivery = new Delivery(partition, offset, write);
+        deliveries.add(delivery);
+        if (offset >= LEAST_JUMP && !isResumed && firstUnpermitted == null) {
+            firstUnpermitted = delivery;
+        }
         positionsIn(partition).set((int) (offset % SHIFT_STEP));
     }
 
@@ -41,9 +57,7 @@ public final class KafkaGroupLog {
         int position = (int) (offset % SHIFT_STEP);
         int missed = positionsIn(partition).nextClearBit(firstCommits.computeIfAbsent(partition, none -> position));
         require(missed >= position || isTraceless(), "A Kafka group skipped a record", partition, missed, offset);
-        if (offset >= LEAST_JUMP && !isResumed) {
-            wentOnByItself.set(partition);
-        }
+        
     }
 
     /** A member's program has seen the error of a join. */
@@ -90,8 +104,7 @@ public final class KafkaGroupLog {
         List<Delivery> lost = deliveries.stream()
                 .filter(each -> each.write.lost && !isTraceless())
                 .toList();
-        lost.forEach(
-                each -> require(!wentOnByItself.get(each.partition), "A Kafka group went on from a lost change", each));
+        require(lost.isEmpty() || firstUnpermitted == null, "A Kafka group went on from a lost change", lost, String.valueOf(firstUnpermitted));
         return isTold || lost.isEmpty();
     }
 

@@ -1,0 +1,230 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import braid.client.SeekOptions;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.group.GroupRouter;
+import braid.link.LinkProtocol.Failure;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.Lag;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.simulation.SimCluster.Plan;
+import braid.wire.Bytes;
+import braid.wire.Envelope;
+import braid.client.GroupOptions;
+import braid.model.BraidException;
+import braid.model.Earliest;
+import braid.protocol.GroupProtocol.GroupStatus;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A Kafka group whose start an operator has declared begins exactly there, whatever its consumers have done. */
+final class DeclaredStartsTest extends KafkaGroupStory {
+    @Test
+    void groupAtTheLatestThatRestartsBeforeItsFirstCommitSkipsNothing() {
+        startWithARecordInEachPartition();
+        declare(TOPIC, Start.latest());
+        join();
+        starts(TOPIC);
+        save(2, this::keyOfStream);
+        replaceTheMember();
+
+        assertThat(starts(TOPIC)).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void groupAtTheLatestGetsNoOlderRecordsOfAQuietPartitionAtARebalance() {
+        startWithARecordInEachPartition();
+        declare(TOPIC, Start.latest());
+        join();
+        save(keyOfStream(0));
+        commit(TOPIC, "", 2);
+        join();
+
+        assertThat(starts(TOPIC)).containsExactly(2L, 1L);
+    }
+
+    @Test
+    void groupThatLeavesItToTheClientGetsNoOffsetThoughItFirstMetAnEmptyTopic() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        world.await(cluster.operator.groups().declareClientStart(group));
+        join();
+        starts(TOPIC);
+        save(2, this::keyOfStream);
+        replaceTheMember();
+        assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, NO_OFFSET);
+
+        commit(TOPIC, "", 1);
+        join();
+        assertThat(starts(TOPIC)).containsExactly(1L, NO_OFFSET);
+    }
+
+    @Test
+    void runningGroupIsGivenAnotherTopicAndKeepsItsMembers() {
+        startWithARecordInEachPartition();
+        declare(TOPIC, Start.earliest());
+        join();
+
+        declare(ADDED, Start.latest());
+
+        await(() -> tryCommit(TOPIC, "", 1).equals(List.of(Errors.NONE)));
+        heartbeat();
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+        assertThat(starts(ADDED)).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void topicWhoseDeclarationARestoreHasLostIsReadFromItsBeginningHoweverLate() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(60)), SMALL), 20, 2);
+        addATopicAndRecords();
+        declare(TOPIC, Start.latest());
+        var copies = backUp();
+        declare(ADDED, Start.latest());
+        restore(copies, Duration.ZERO);
+        writer = new SimWriter(cluster);
+        world.await(cluster.operator.groups().resume(group));
+        world.await(cluster.operator.admin().acceptNewGroups());
+        pass(100);
+        save(2, this::keyOfStream);
+        connectAsJava();
+        join();
+        commit(TOPIC, "", -1, -1);
+
+        join(TOPIC, ADDED);
+
+        assertThat(starts(ADDED)).as("0 has expired").containsExactly(0L, 0L);
+    }
+
+    @Test
+    void declarationNeverMovesAGroup() {
+        startWithARecordInEachPartition();
+        declare(TOPIC, Start.latest());
+        declare(TOPIC, Start.latest());
+        save(2, this::keyOfStream);
+
+        assertRefused(ErrorCode.ALREADY_EXISTS, () -> declare(TOPIC, Start.latest()));
+        assertRefused(ErrorCode.ALREADY_EXISTS, () -> world.await(cluster.operator.groups().declareClientStart(group)));
+        assertThat(starts(TOPIC)).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void groupThatMayBeALostOneCannotBeDeclaredAnew() {
+        startWithARecordInEachPartition();
+        var copies = backUp();
+        declare(TOPIC, Start.latest());
+        restore(copies, Duration.ZERO);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> declare(TOPIC, Start.latest()));
+        world.await(cluster.operator.admin().acceptNewGroups());
+        assertThat(declare(TOPIC, Start.latest()).group().stopped()).isFalse();
+    }
+
+    @Test
+    void groupOfWorkersCannotBeDeclared() {
+        startWithARecordInEachPartition();
+        world.await(cluster.operator.groups().checkpoints(group, TOPIC, Start.earliest()));
+
+        assertRefused(ErrorCode.CONFLICT, () -> declare(TOPIC, Start.latest()));
+    }
+
+    @Test
+    void offsetBeyondTheEndToWhichKafkaJsMovesAGroupIsStoredAndSkipsNothing() {
+        startWithARecordInEachPartition();
+        assignor = "RoundRobinAssigner";
+        join();
+
+        commit(TOPIC, "", 4, 1);
+        assertThat(stored().offsets()).extracting(KafkaOffset::offset).containsExactly(4L, 1L);
+
+        save(5, i -> keyOfStream(0));
+        assertThat(starts(TOPIC)).as("the end at the commit").containsExactly(1L, 1L);
+    }
+
+    @Test
+    void consumerThatIsGivenSuchAnOffsetIsRefusedThoughThePartitionGrowsBeforeItsFetch() {
+        startWithARecordInEachPartition();
+        assignor = "RoundRobinAssigner";
+        join();
+        commit(TOPIC, "", 4, 1);
+        assertThat(starts(TOPIC)).containsExactly(4L, 1L);
+
+        save(5, i -> keyOfStream(0));
+
+        var asked = new FetchPartition().setFetchOffset(4).setPartitionMaxBytes(1 << 20);
+        var request = new FetchRequestData()
+                .setMaxWaitMs(2_000)
+                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(asked))));
+        var answer = call(request, 12, FetchResponseData.class).responses().get(0).partitions().get(0);
+        assertThat(answer.errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+
+    private void startWithARecordInEachPartition() {
+        start(3, SHARDS, 20, 2);
+        addATopicAndRecords();
+    }
+
+    private void addATopicAndRecords() {
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        save(2, this::keyOfStream);
+        connect();
+    }
+
+    private GroupStatus declare(String topic, Start start) {
+        return world.await(cluster.operator.groups().declare(group, topic, start));
+    }
+}
