@@ -54,7 +54,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     public record Feeds(List<Feed> feeds) implements Message {}
 
     @Tag(127)
-    public record DropFeed(int feed) implements Request<Done> {}
+    public record DropFeed(int feed, long ticket) implements Request<Done> {}
 
     @Tag(1081)
     public record SetEarliest(long ticket, String feed, Earliest earliest) implements Request<Created> {}
