@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class Declaration {
     private Declaration() {}
 
-    static GroupRecord apply(@Nullable GroupRecord present, DeclareGroup declare, String owner, Coordinator coordinator) {
+    static GroupRecord apply(
+            @Nullable GroupRecord present, DeclareGroup declare, String owner, Coordinator coordinator) {
         List<KafkaOffset> starts = declare.offsets().stream()
                 .map(each -> KafkaOffset.start(each.feed(), each.stream(), each.offset(), each.identity()))
                 .toList();
         require(
                 declare.start() == (starts.isEmpty() ? KafkaStart.CLIENT : KafkaStart.DECLARED)
-                        && starts.stream().allMatch(each -> each.feed().equals(starts.get(0).feed())),
+                        && starts.stream()
+                                .allMatch(
+                                        each -> each.feed().equals(starts.get(0).feed())),
                 "A declaration has the offsets of one topic, or leaves the start to the client.");
         if (present != null) {
             Edits.checkKind(present, declare.group(), Kind.KAFKA);

@@ -116,7 +116,12 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, long retentionMillis, StopRule stops) {
+            @Nullable GroupRecord present,
+            WriteKafkaGroup write,
+            String owner,
+            long stamp,
+            long retentionMillis,
+            StopRule stops) {
         String name = write.group();
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
@@ -142,7 +147,7 @@ final class Edits {
         KafkaDoubt doubt = next.doubt();
         return doubt == null
                         || doubt.untilMillis() != KafkaDoubt.OPEN
- || Stamps.toMillis(stamp - doubt.lostAfter()) < retentionMillis
+                        || Stamps.toMillis(stamp - doubt.lostAfter()) < retentionMillis
                         || progressOf(before).containsAll(progressOf(next))
                 ? next
                 : next.with(new KafkaDoubt(doubt.lostAfter(), Stamps.toMillis(stamp)));

@@ -1,10 +1,10 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
 import braid.model.Token;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -25,12 +25,15 @@ import org.jspecify.annotations.Nullable;
 record GroupAuthorizer(@Nullable Token token, ToGroup request) {
     /** Returns the owner of a group that this request makes. One that an admin of the cluster declares goes to its first consumer. */
     String owner() {
-        return token == null || (request instanceof DeclareGroup && token.mayEverywhere(Level.ADMIN)) ? "" : token.owner();
+        return token == null || (request instanceof DeclareGroup && token.mayEverywhere(Level.ADMIN))
+                ? ""
+                : token.owner();
     }
 
     /** Throws unless the request may be made of the group, which is null if there is none. */
     void check(@Nullable GroupRecord group) {
-        boolean manages = request instanceof SeekGroup || request instanceof DropGroup || request instanceof DeclareGroup;
+        boolean manages =
+                request instanceof SeekGroup || request instanceof DropGroup || request instanceof DeclareGroup;
         if (token == null
                 || (isOfFrontends() && group != null)
                 || (request instanceof ShowGroup && token.mayEverywhere(Level.SEE))

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.KafkaStart;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.Feed;
@@ -13,6 +12,7 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.ReadProtocol.Located;
@@ -40,7 +40,8 @@ record GroupRecord(
         List<Seat> seats,
         KafkaGroup kafka,
         @Nullable UncommittedWork uncommitted,
-        @Nullable EpochFloor epochFloor, boolean awaitsFeed) {
+        @Nullable EpochFloor epochFloor,
+        boolean awaitsFeed) {
     static final long NOBODY = 0;
 
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
@@ -137,7 +138,16 @@ record GroupRecord(
         return epoch <= epochAt(stamp)
                 ? this
                 : new GroupRecord(
-                        kind, owner, feed, start, members, seats, kafka, uncommitted, new EpochFloor(stamp, epoch), awaitsFeed);
+                        kind,
+                        owner,
+                        feed,
+                        start,
+                        members,
+                        seats,
+                        kafka,
+                        uncommitted,
+                        new EpochFloor(stamp, epoch),
+                        awaitsFeed);
     }
 
     long epochAt(long stamp) {
@@ -243,6 +253,7 @@ record GroupRecord(
                 kind,
                 feeds,
                 kafka.members().stream().map(KafkaMember::name).toList(),
-                owner, kafka.countsAsLost() && kafka.start() == KafkaStart.UNDECLARED);
+                owner,
+                kafka.countsAsLost() && kafka.start() == KafkaStart.UNDECLARED);
     }
 }

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.group.CoordinatorProtocol.PeekGroups;
@@ -13,6 +12,7 @@ import braid.model.ErrorCode;
 import braid.model.Token;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;

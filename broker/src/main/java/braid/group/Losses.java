@@ -20,7 +20,6 @@ import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
-import braid.protocol.ReadProtocol.Located;
 import braid.shard.LossJudge;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -14,6 +13,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
@@ -153,7 +153,8 @@ final class Requests {
 
     /** Holds back every answer of a new group until one request has got its feed's shards past it. */
     private <T> CompletableFuture<T> onceFeedIsPast(Shard shard, String name, Feed feed, T answer) {
-        GroupRecord made = coordinators.of(shards.led(shard.id()), name).register.stored();
+        GroupRecord made =
+                coordinators.of(shards.led(shard.id()), name).register.stored();
         if (made == null || !made.awaitsFeed()) {
             return CompletableFuture.completedFuture(answer);
         }
@@ -161,7 +162,9 @@ final class Requests {
                 .thenCompose(closed -> coordinators
                         .of(shards.led(shard.id()), name)
                         .register
-                        .edit(group -> group != null && group.start().equals(made.start()) ? group.awaitingFeed(false) : group))
+                        .edit(group -> group != null && group.start().equals(made.start())
+                                ? group.awaitingFeed(false)
+                                : group))
                 .thenApply(noted -> answer);
     }
 
@@ -226,7 +229,12 @@ final class Requests {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write, permit.owner(), coordinator.shard.closedStamp(), context.catalog().retentionMillis(), coordinator.stops);
+                            group,
+                            write,
+                            permit.owner(),
+                            coordinator.shard.closedStamp(),
+                            context.catalog().retentionMillis(),
+                            coordinator.stops);
                     permit.checkWrite(group, next);
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
@@ -265,14 +273,16 @@ final class Requests {
         });
     }
 
-    private CompletableFuture<GroupStatus> declare(Coordinator coordinator, DeclareGroup declare, GroupAuthorizer permit) {
+    private CompletableFuture<GroupStatus> declare(
+            Coordinator coordinator, DeclareGroup declare, GroupAuthorizer permit) {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord declared = Declaration.apply(group, declare, permit.owner(), coordinator);
                     permit.checkWrite(group, declared);
                     return coordinator.ifInTime(declare.ticket(), group, declared);
                 })
-                .thenApply(written -> statusOf(coordinator, Edits.existing(coordinator.register.stored(), declare.group())));
+                .thenApply(written ->
+                        statusOf(coordinator, Edits.existing(coordinator.register.stored(), declare.group())));
     }
 
     private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, GroupAuthorizer permit) {

@@ -1,7 +1,6 @@
 package braid.topic;
 
 import static braid.model.Earliest.KEPT;
-import java.util.concurrent.atomic.LongAccumulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
@@ -138,7 +138,8 @@ final class Offsets {
                         bases.first(),
                         bases.bases(),
                         point.stranded,
-                        point.isTrimmedBySize, request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT));
+                        point.isTrimmedBySize,
+                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -165,7 +166,9 @@ final class Offsets {
         LongAccumulator highest = new LongAccumulator(Math::max, Stamps.NONE);
         return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenCompose(last -> {
                     highest.accumulate(last.stamp());
-                    return last.stamp() == Stamps.NONE ? completedFuture(0L) : count(new Count(shard, set, last.stamp()));
+                    return last.stamp() == Stamps.NONE
+                            ? completedFuture(0L)
+                            : count(new Count(shard, set, last.stamp()));
                 }))
                 .thenApply(LongStream::sum)
                 .exceptionallyCompose(Offsets::retryIfTrimmed)
@@ -186,9 +189,9 @@ final class Offsets {
                             .filter(other -> !other.silent().contains(shard))
                             .mapToLong(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).through(), Math::max);
-                    boolean isTrimmedBySize = first.changes > 0
-                            
-                            && given.values().stream().anyMatch(GivenUp::isBySize);
+                    boolean isTrimmedBySize =
+                            first.changes > 0 && given.values().stream().anyMatch(GivenUp::isBySize);
+
                     return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
                                     ? completedFuture(first.changes)
                                     : countAt(gone))

@@ -1,15 +1,11 @@
 package braid.client;
 
-import java.util.Collections;
 import static braid.protocol.Arguments.require;
-import braid.model.BraidException;
-import java.util.Collection;
-import braid.protocol.GroupProtocol.GroupSummary;
-import braid.model.Earliest;
-import braid.protocol.AdminProtocol.SetEarliest;
+
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
@@ -36,12 +32,16 @@ import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
+import braid.protocol.AdminProtocol.SetEarliest;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
+import braid.protocol.GroupProtocol.GroupSummary;
 import braid.wire.Message;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -291,7 +291,8 @@ public final class Admin {
         require(Collections.disjoint(lost, fresh), "A group is either lost or new.");
         Supplier<CompletableFuture<List<String>>> named =
                 () -> doubtedGroups().thenApply(doubted -> requireNamed(doubted, lost, fresh));
-        // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be refused.
+        // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be
+        // refused.
         return previewAcceptNewGroups()
                 .thenCompose(doubt -> named.get()
                         .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))

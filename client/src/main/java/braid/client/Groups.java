@@ -1,7 +1,5 @@
 package braid.client;
 
-import braid.protocol.GroupProtocol.KafkaStart;
-import braid.protocol.GroupProtocol.DeclareGroup;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
@@ -14,11 +12,13 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
@@ -116,7 +116,8 @@ public final class Groups {
      */
     public CompletableFuture<GroupStatus> declare(String group, String topic, Start start) {
         return SeekPlanner.declaring(client, group, topic, start.forAllStreams())
-                .thenCompose(offsets -> change(group, ticket -> new DeclareGroup(group, KafkaStart.DECLARED, offsets, ticket)));
+                .thenCompose(offsets ->
+                        change(group, ticket -> new DeclareGroup(group, KafkaStart.DECLARED, offsets, ticket)));
     }
 
     /** Makes a Kafka group that starts where its consumers' {@code auto.offset.reset} says, wherever it has not committed. */

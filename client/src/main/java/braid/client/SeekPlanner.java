@@ -65,7 +65,8 @@ final class SeekPlanner {
     /** Returns the offsets at which a Kafka group begins a topic. */
     static CompletableFuture<List<KafkaOffset>> declaring(BraidClient client, String group, String topic, Start start) {
         GroupSummary summary = new GroupSummary(group, Kind.KAFKA, List.of(topic), List.of(), "", false);
-        SeekPlanner planner = new SeekPlanner(client, summary, SeekOptions.to(start).feed(topic), false);
+        SeekPlanner planner =
+                new SeekPlanner(client, summary, SeekOptions.to(start).feed(topic), false);
         planner.isNew = true;
         return planner.plan().thenApply(SeekGroup::offsets);
     }

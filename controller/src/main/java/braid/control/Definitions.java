@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.protocol.AdminProtocol.SetEarliest;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -26,6 +25,7 @@ import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.SetEarliest;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.Shards;
@@ -256,7 +256,8 @@ final class Definitions {
         Feed feed = catalog.feed(request.feed());
         if (feed == null) {
             throw new BraidException(
-                    ErrorCode.NOT_FOUND, "There is no table or feed named '" + request.feed() + "'. See 'braid feed list'.");
+                    ErrorCode.NOT_FOUND,
+                    "There is no table or feed named '" + request.feed() + "'. See 'braid feed list'.");
         }
         require(feed.prefixes().isEmpty(), "'%s' is a prefix feed, which has no Kafka topic.", feed.name());
         if (feed.earliest() != request.earliest()) {

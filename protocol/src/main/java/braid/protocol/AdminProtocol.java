@@ -1,9 +1,9 @@
 package braid.protocol;
 
-import braid.model.Earliest;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.ClusterSettings;
+import braid.model.Earliest;
 import braid.model.Feed;
 import braid.wire.Message;
 import braid.wire.Tag;

@@ -505,12 +505,14 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             boolean countsAsLost,
             List<Long> givenAt,
             @Nullable KafkaDoubt doubt,
- KafkaStart start) implements Message {
+            KafkaStart start)
+            implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
         /** Returns a group that is yet to be stored. */
         public static KafkaGroup declared(KafkaStart start) {
-            return new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY, 0, List.of(), false, 0, false, List.of(), null, start);
+            return new KafkaGroup(
+                    0, List.of(), List.of(), Bytes.EMPTY, 0, List.of(), false, 0, false, List.of(), null, start);
         }
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
@@ -538,7 +540,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, null, KafkaStart.UNDECLARED);
+                    givenAt,
+                    null,
+                    KafkaStart.UNDECLARED);
         }
 
         public KafkaGroup with(KafkaDoubt newDoubt) {
@@ -552,7 +556,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, newDoubt, start);
+                    givenAt,
+                    newDoubt,
+                    start);
         }
 
         /** Returns {@link GroupTicket#lostAfter} for a topic that the group got at a millisecond, by its {@link #doubt}. */
@@ -571,7 +577,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, doubt, start);
+                    givenAt,
+                    doubt,
+                    start);
         }
 
         /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
@@ -591,7 +599,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                             false,
                             forgottenBefore,
                             countsAsLost,
-                            givenAt, doubt, start)
+                            givenAt,
+                            doubt,
+                            start)
                     .after(this);
         }
 
@@ -610,7 +620,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     had,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, before.doubt, before.start);
+                    givenAt,
+                    before.doubt,
+                    before.start);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
@@ -624,7 +636,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, doubt, start);
+                    givenAt,
+                    doubt,
+                    start);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -642,7 +656,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     hadProgress,
                     forgottenBefore,
                     countsAsLost,
-                    givenAt, doubt, start);
+                    givenAt,
+                    doubt,
+                    start);
         }
     }
 
@@ -669,14 +685,28 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param earlierEnd the partition's end when the offset was committed, if it lay beyond that
      */
     public record KafkaOffset(
-            String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart, @Nullable Long earlierEnd) {
+            String feed,
+            int stream,
+            long offset,
+            String metadata,
+            long identity,
+            long uncheckedAt,
+            boolean isStart,
+            @Nullable Long earlierEnd) {
         public static final long CHECKED = -1;
 
         public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
             this(feed, stream, offset, metadata, identity, CHECKED, false);
         }
 
-        public KafkaOffset(String feed, int stream, long offset, String metadata, long identity, long uncheckedAt, boolean isStart) {
+        public KafkaOffset(
+                String feed,
+                int stream,
+                long offset,
+                String metadata,
+                long identity,
+                long uncheckedAt,
+                boolean isStart) {
             this(feed, stream, offset, metadata, identity, uncheckedAt, isStart, null);
         }
 

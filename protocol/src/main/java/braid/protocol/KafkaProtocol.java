@@ -1,9 +1,9 @@
 package braid.protocol;
 
-import braid.model.Earliest;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Cursor;
+import braid.model.Earliest;
 import braid.model.Lineage;
 import braid.model.Position;
 import braid.wire.Bytes;
@@ -151,7 +151,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             long first,
             List<Long> bases,
             long stranded,
-            boolean isTrimmedBySize, Earliest owed) implements Message {
+            boolean isTrimmedBySize,
+            Earliest owed)
+            implements Message {
         public static final long NONE = -1;
 
         /** Returns whether a consumer that starts here would pass over a change that it is owed. */
@@ -180,7 +182,8 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
 
         public String whyNoBeginning() {
             String cause = stranded > 0
-                    ? "%d kept changes lie among others that retention has removed, and Kafka cannot read across those. The library and HTTP can.".formatted(stranded)
+                    ? "%d kept changes lie among others that retention has removed, and Kafka cannot read across those. The library and HTTP can."
+                            .formatted(stranded)
                     : owed == Earliest.WHOLE
                             ? "Retention has removed changes, and the feed is set to '--earliest whole'."
                             : "retention.size has removed changes before their retention was over.";

@@ -1,7 +1,5 @@
 package braid.http;
 
-import braid.model.Earliest;
-import braid.json.Declarations;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -10,12 +8,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.client.Admin;
 import braid.client.SeekOptions;
+import braid.json.Declarations;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
 import braid.json.SeekView;
 import braid.json.StatusView;
 import braid.json.TableView;
 import braid.model.BraidException;
+import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Reshaped;
@@ -40,11 +40,11 @@ final class AdminRoutes {
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
         routes.add(DELETE, "/v1/feeds/{feed}", AdminRoutes::dropFeed);
         routes.add(POST, "/v1/feeds/{feed}/set", AdminRoutes::setFeed);
-routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
+        routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
         routes.add(POST, "/v1/feeds/{feed}/resize", AdminRoutes::resize);
         routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
         routes.add(POST, "/v1/groups/{group}/declare", AdminRoutes::declare);
-routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
+        routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
     }
 
     private static void showStatus(Exchange exchange) {
@@ -121,7 +121,8 @@ routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
 
     private static void setFeed(Exchange exchange) throws IOException {
         Earliest earliest = Earliest.parse(new Body(exchange, "earliest").text("earliest"));
-        exchange.reply(OK, admin(exchange).setEarliest(exchange.name(), earliest).thenApply(FeedView::of));
+        exchange.reply(
+                OK, admin(exchange).setEarliest(exchange.name(), earliest).thenApply(FeedView::of));
     }
 
     private static void move(Exchange exchange) throws IOException {
@@ -148,7 +149,13 @@ routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
 
     private static void declare(Exchange exchange) throws IOException {
         Body body = new Body(exchange, "feed", "start");
-        exchange.reply(OK, Declarations.run(exchange.groups(), exchange.name(), body.optionalText("feed").orElse(null), body.text("start")));
+        exchange.reply(
+                OK,
+                Declarations.run(
+                        exchange.groups(),
+                        exchange.name(),
+                        body.optionalText("feed").orElse(null),
+                        body.text("start")));
     }
 
     private static void seek(Exchange exchange) throws IOException {

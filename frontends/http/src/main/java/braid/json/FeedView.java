@@ -14,7 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A feed; {@code layout} is the version of its present layout. */
-public record FeedView(String name, List<String> tables, List<String> prefixes, int streams, long layout, String earliest) {
+public record FeedView(
+        String name, List<String> tables, List<String> prefixes, int streams, long layout, String earliest) {
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed) {
@@ -55,6 +56,7 @@ public record FeedView(String name, List<String> tables, List<String> prefixes, 
                 feed.tables().stream().map(Table::name).toList(),
                 feed.prefixes(),
                 feed.streams(),
-                feed.layout().version(), feed.earliest().word());
+                feed.layout().version(),
+                feed.earliest().word());
     }
 }

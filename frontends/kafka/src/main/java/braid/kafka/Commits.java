@@ -171,7 +171,12 @@ final class Commits {
     }
 
     private static CompletableFuture<KafkaOffset> check(
-            Call<OffsetCommitRequestData> call, OutageCommit outage, Feed feed, TopicPartition name, long asked, String metadata) {
+            Call<OffsetCommitRequestData> call,
+            OutageCommit outage,
+            Feed feed,
+            TopicPartition name,
+            long asked,
+            String metadata) {
         return call.caller()
                 .outages
                 .either(
@@ -180,9 +185,14 @@ final class Commits {
                         () -> call.connection().claims.toCommit(call, feed, name, asked),
                         () -> outage.requireReached(feed, name.partition(), asked))
                 .thenApply(offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()))
-                .exceptionallyCompose(failure -> asked > 0 && isMember(call) && Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
-                        ? beyondTheEnd(call, new KafkaOffset(name.topic(), name.partition(), asked, metadata, feed.identity()), failure)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> asked > 0 && isMember(call) && Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
+                                ? beyondTheEnd(
+                                        call,
+                                        new KafkaOffset(
+                                                name.topic(), name.partition(), asked, metadata, feed.identity()),
+                                        failure)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /**
@@ -254,7 +264,7 @@ final class Commits {
                                     offsets.stream().map(KafkaOffset::feed).toList(), line);
                         }
                         stored.keepOwnStarts(call);
-return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
+                        return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                     }
                     // An offset of a dropped feed sends the group to the new one's beginning, unless it has got
                     // further.
@@ -313,7 +323,8 @@ return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                                 firstJoinMillis,
                                 each.generation() != last.number(),
                                 hasProgress,
-                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())), each.hasOwnStart(!record.members().isEmpty()))));
+                                Math.min(each.lostAfter(), record.lostAfter(each.givenAt())),
+                                each.hasOwnStart(!record.members().isEmpty()))));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -338,7 +349,9 @@ return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                         stored.getOrDefault(topic, Map.of()),
                         pasts.get(topic),
                         last.dropped().mayInclude(topic),
-                        ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)), record, isGuarded)
+                        ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
+                        record,
+                        isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics)
                 .thenCombine(
@@ -434,7 +447,8 @@ return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
             @Nullable Past past,
             boolean readADroppedFeed,
             GroupTicket ticket,
-            KafkaGroup record, boolean isGuarded) {
+            KafkaGroup record,
+            boolean isGuarded) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
                 .thenCompose(feed -> {
@@ -442,11 +456,17 @@ return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                             .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
-                    return Futures.all(
-                                    partitions.stream()
-                                            .map(new StartOffsets(
-                                                    call.caller(), call.client(), record.start(), feed, stored, past, readADroppedFeed, ticket)::of)
-                                            .toList())
+                    return Futures.all(partitions.stream()
+                                    .map(new StartOffsets(
+                                            call.caller(),
+                                            call.client(),
+                                            record.start(),
+                                            feed,
+                                            stored,
+                                            past,
+                                            readADroppedFeed,
+                                            ticket)::of)
+                                    .toList())
                             .thenCompose(found -> {
                                 noteOwnStarts(call, feed, partitions, found);
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())

@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
-import java.util.BitSet;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -12,13 +9,16 @@ import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import braid.wire.Records;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finished rebalance. It is stored before any consumer hears of it, so another frontend can go on without a new one.
@@ -58,7 +58,8 @@ record Generation(
             long silentShards,
             long lostFrom,
             List<Reached> reached,
-            boolean isLeft, @Nullable Bytes ownStarts) {
+            boolean isLeft,
+            @Nullable Bytes ownStarts) {
         static Beginning of(String topic, JoinPoint moment, int generation) {
             return new Beginning(
                     topic,
@@ -67,7 +68,9 @@ record Generation(
                     moment.lastJoinMillis(),
                     moment.silentShards(),
                     0,
-                    moment.reached(), false, Bytes.EMPTY);
+                    moment.reached(),
+                    false,
+                    Bytes.EMPTY);
         }
 
         /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
@@ -76,7 +79,8 @@ record Generation(
         }
 
         Beginning left(boolean left) {
-            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, left, ownStarts);
+            return new Beginning(
+                    topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, left, ownStarts);
         }
 
         /** Returns the partitions with a start of a consumer's own. Earlier releases took that for granted in a group with members. */
@@ -90,7 +94,16 @@ record Generation(
             }
             BitSet all = BitSet.valueOf(ownStarts.copy());
             all.or(partitions);
-            return new Beginning(topic, millis, generation, lastJoinMillis, silentShards, lostFrom, reached, isLeft, Bytes.of(all.toByteArray()));
+            return new Beginning(
+                    topic,
+                    millis,
+                    generation,
+                    lastJoinMillis,
+                    silentShards,
+                    lostFrom,
+                    reached,
+                    isLeft,
+                    Bytes.of(all.toByteArray()));
         }
 
         Beginning withLossAfter(long stamp) {
@@ -101,7 +114,9 @@ record Generation(
                     lastJoinMillis,
                     silentShards,
                     Math.min(stamp, lostAfter()) + 1,
-                    reached, isLeft, ownStarts);
+                    reached,
+                    isLeft,
+                    ownStarts);
         }
 
         /** Returns {@link GroupTicket#lostAfter} as it was when a consumer found the group stopped. */
@@ -163,7 +178,8 @@ record Generation(
     }
 
     Generation with(Collection<Beginning> others) {
-        return new Generation(number, protocolType, protocol, leader, seats, List.copyOf(others), droppedBits, outsiders);
+        return new Generation(
+                number, protocolType, protocol, leader, seats, List.copyOf(others), droppedBits, outsiders);
     }
 
     DroppedTopics dropped() {

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +13,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.KafkaChecks.StampBarrier;
 import braid.wire.Bytes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

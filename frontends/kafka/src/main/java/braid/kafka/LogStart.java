@@ -67,7 +67,7 @@ final class LogStart {
                     first -> {
                         position = Math.max(position, first.changes());
                         isExact = exactly || needsNoRead(first);
- stamp = exactly ? first.stamp() : stamp;
+                        stamp = exactly ? first.stamp() : stamp;
                         trimMark = askedAtMark;
                         dueAt = now + REFRESH_MICROS;
                         partition.onEnd(position);

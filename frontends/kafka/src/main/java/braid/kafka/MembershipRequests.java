@@ -150,7 +150,8 @@ final class MembershipRequests {
                 stored -> {
                     stored.watchTopics(call.caller());
                     stored.watchOffsets(call, request.memberId());
-                    Errors error = stored.group.heartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
+                    Errors error = stored.group.heartbeat(
+                            request.memberId(), request.groupInstanceId(), request.generationId());
                     if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
                         stored.keepOwnStarts(call);
                     }

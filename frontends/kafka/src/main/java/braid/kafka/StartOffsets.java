@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import braid.protocol.KafkaProtocol.ClaimOffset;
-import java.util.function.IntPredicate;
-import braid.protocol.GroupProtocol.KafkaStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -11,14 +8,17 @@ import braid.model.Feed;
 import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaChecks.StampBarrier;
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
 record StartOffsets(
- Caller caller,
- long reader,
- KafkaStart declared,
+        Caller caller,
+        long reader,
+        KafkaStart declared,
         Feed feed,
         Map<Integer, KafkaOffset> committed,
         @Nullable Past past,
@@ -79,7 +79,7 @@ record StartOffsets(
         return byRecord(partition)
                 .thenCompose(start -> isUsable(committed.get(partition))
                                 || declared != KafkaStart.UNDECLARED
- || start.equals(Start.ZERO)
+                                || start.equals(Start.ZERO)
                                 || !exists(partition)
                                 || lostAfter == GroupTicket.NOTHING_LOST
                         ? completedFuture(start)
@@ -126,7 +126,9 @@ record StartOffsets(
         if (!exists(partition) || declared == KafkaStart.CLIENT) {
             return completedFuture(Start.NONE);
         }
-        if (declared == KafkaStart.DECLARED || readADroppedFeed || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
+        if (declared == KafkaStart.DECLARED
+                || readADroppedFeed
+                || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
             return completedFuture(Start.ZERO);
         }
         if (past == null) {
@@ -227,7 +229,9 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
             boolean keepsOlder = first.changes() < older || first.passesOverChanges();
             boolean isOwedAll = allCameAfterFirstJoin && !first.passesOverChanges();
-            long beginning = allCameAfterFirstJoin || !past.hasOwnStart.test(partition) ? first.beginning() : first.beginningOfKept();
+            long beginning = allCameAfterFirstJoin || !past.hasOwnStart.test(partition)
+                    ? first.beginning()
+                    : first.beginningOfKept();
             return keepsOlder && !isOwedAll && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
                     : new Start(Math.min(beginning, Numbering.of(first).offsetAt(older)), !keepsOlder);

@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import java.util.Optional;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.BraidClient;
@@ -13,9 +11,11 @@ import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.server.FrontendContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -106,7 +106,10 @@ final class StoppedReaders {
             hasRefused = false;
             listing = counted(client.groups().listAfter(count))
                     .thenApply(all -> new Listing(
-                            all.stream().filter(group -> group.kind() == Kind.KAFKA).toList(), new HashMap<>()));
+                            all.stream()
+                                    .filter(group -> group.kind() == Kind.KAFKA)
+                                    .toList(),
+                            new HashMap<>()));
         }
         return listing;
     }

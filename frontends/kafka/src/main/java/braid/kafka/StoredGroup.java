@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.util.BitSet;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -17,6 +16,7 @@ import braid.protocol.KafkaChecks.StampBarrier;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

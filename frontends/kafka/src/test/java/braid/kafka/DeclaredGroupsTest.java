@@ -41,10 +41,12 @@ class DeclaredGroupsTest extends ClusterFixture {
             assertThat(TestCluster.take(java, 1).get(0).offset()).isEqualTo(10);
         }
         String python = declaredAfterTenOfTwentyRecords("python-" + reset);
-        assertThat(Finished.run(Programs.python("-c", PYTHON_READS_ONE, cluster.servers(), python, reset)).output())
+        assertThat(Finished.run(Programs.python("-c", PYTHON_READS_ONE, cluster.servers(), python, reset))
+                        .output())
                 .isEqualTo("10\n");
         String node = declaredAfterTenOfTwentyRecords("node-" + reset);
-        assertThat(Finished.run(Programs.node("-e", KAFKAJS_READS_ONE, cluster.servers(), node, reset)).output())
+        assertThat(Finished.run(Programs.node("-e", KAFKAJS_READS_ONE, cluster.servers(), node, reset))
+                        .output())
                 .isEqualTo("10\n");
     }
 
@@ -58,7 +60,8 @@ class DeclaredGroupsTest extends ClusterFixture {
                     assertThat(consumer.poll(Duration.ofMillis(20))).isEmpty();
                     return !consumer.assignment().isEmpty();
                 });
-                assertThat(consumer.position(new TopicPartition("dashboard", 0))).isEqualTo(end);
+                assertThat(consumer.position(new TopicPartition("dashboard", 0)))
+                        .isEqualTo(end);
             }
             cluster.write("dashboard", end, end + 10);
         }
@@ -74,7 +77,8 @@ class DeclaredGroupsTest extends ClusterFixture {
                   .then(() => process.exit());
                 """;
 
-        assertThat(Finished.run(Programs.node("-e", move, cluster.servers())).status()).isZero();
+        assertThat(Finished.run(Programs.node("-e", move, cluster.servers())).status())
+                .isZero();
 
         assertThat(cluster.braid.await(cluster.braid.groups().show("moved")).streams())
                 .extracting(StreamStatus::offset)

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.time.Duration;
 import static braid.protocol.KafkaProtocol.JUMP_LIMIT;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
@@ -13,6 +12,7 @@ import braid.protocol.Numbering;
 import braid.server.MovedFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -41,7 +41,7 @@ class RecoveryTest {
             cluster.nodes.copyDisk(0);
             cluster.nodes.start(0);
             loseTenChangesThatItHasRead(cluster, running);
-cluster.braid.await(cluster.braid.admin().acceptNewGroups());
+            cluster.braid.await(cluster.braid.admin().acceptNewGroups());
             try (var producer = cluster.producer()) { // The shard has lost what it told the old writer.
                 for (int i = 0; i < 30; i++) {
                     var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
@@ -86,7 +86,9 @@ cluster.braid.await(cluster.braid.admin().acceptNewGroups());
             try (var stale = consumerAt(cluster, 20);
                     var safe = consumerAt(cluster, 10)) {
                 assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
-                assertThat(safe.poll(Duration.ofSeconds(2))).as("it may be of a lost group").isEmpty();
+                assertThat(safe.poll(Duration.ofSeconds(2)))
+                        .as("it may be of a lost group")
+                        .isEmpty();
                 cluster.braid.await(cluster.braid.admin().acceptNewGroups());
                 List<Long> offsets = TestCluster.take(safe, 30).stream()
                         .map(ConsumerRecord::offset)

@@ -1,11 +1,11 @@
 package braid.cli;
 
-import braid.model.Earliest;
 import static java.util.stream.Collectors.joining;
 
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.json.FeedView;
+import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Words;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
             FeedCommand.Create.class,
             FeedCommand.ListAll.class,
             FeedCommand.Show.class,
- FeedCommand.Change.class,
+            FeedCommand.Change.class,
             ReshapeCommand.Move.class,
             ReshapeCommand.Resize.class,
             ReshapeCommand.Rebalance.class,
@@ -45,7 +45,8 @@ final class FeedCommand {
                                 String.join(",", feed.tables()),
                                 feed.prefixes().isEmpty() ? "-" : String.join(" ", feed.prefixes()),
                                 feed.streams(),
-                                feed.layout(), feed.earliest()))
+                                feed.layout(),
+                                feed.earliest()))
                         .toList());
     }
 
@@ -142,7 +143,8 @@ final class FeedCommand {
 
     @Command(
             name = "set",
-            description = "Say what a Kafka consumer that starts at the earliest offset is owed. If that is gone, it gets an error.",
+            description =
+                    "Say what a Kafka consumer that starts at the earliest offset is owed. If that is gone, it gets an error.",
             footer = "  braid feed set orders --earliest whole")
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "FEED", description = "A feed or a table.")
@@ -152,7 +154,8 @@ final class FeedCommand {
                 names = "--earliest",
                 required = true,
                 paramLabel = "OWED",
-                description = "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
+                description =
+                        "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
         String earliest = "";
 
         @Override

@@ -1,9 +1,9 @@
 package braid.cli;
 
-import braid.json.Declarations;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Groups;
+import braid.json.Declarations;
 import braid.json.GroupView;
 import braid.json.SeekView;
 import braid.json.Starts;
@@ -11,7 +11,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.View;
 import braid.model.Words;
-import braid.protocol.AdminProtocol.GroupDoubt;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListAll.class,
             GroupCommand.Show.class,
             GroupCommand.Declare.class,
-GroupCommand.Seek.class,
+            GroupCommand.Seek.class,
             GroupCommand.Resume.class,
             GroupCommand.Drop.class,
             GroupCommand.AcceptNew.class
@@ -112,13 +111,16 @@ final class GroupCommand {
                 names = "--start",
                 required = true,
                 paramLabel = "START",
-                description = "earliest, latest, a time or an age. Or client: in all topics, auto.offset.reset decides wherever the group has not committed.")
+                description =
+                        "earliest, latest, a time or an age. Or client: in all topics, auto.offset.reset decides wherever the group has not committed.")
         String start = "";
 
         @Override
         void run(BraidClient client) {
             GroupView group = client.await(Declarations.run(client.groups(), name, feed, start));
-            output().print(group, feed == null ? "Group '" + name + "' starts where its consumers say." : headline(group));
+            output().print(
+                            group,
+                            feed == null ? "Group '" + name + "' starts where its consumers say." : headline(group));
         }
     }
 
@@ -294,14 +296,16 @@ final class GroupCommand {
                 "First see that 'braid group list' has all of yours. A lost one that returns later is told nothing.",
                 "Without --force it only shows where groups may be lost."
             },
-            footer = {"  braid group accept-new --force", "  braid group accept-new --lost billing --new trial --force"})
+            footer = {"  braid group accept-new --force", "  braid group accept-new --lost billing --new trial --force"
+            })
     static final class AcceptNew extends ClientCommand {
         record Accepted(boolean applied, List<Integer> shards, List<String> refused) {}
 
         @Option(
                 names = "--lost",
                 paramLabel = "GROUP",
-                description = "A refused Kafka group that was in use before the loss. It starts at its oldest records. May be repeated.")
+                description =
+                        "A refused Kafka group that was in use before the loss. It starts at its oldest records. May be repeated.")
         List<String> lost = new ArrayList<>();
 
         @Option(
@@ -317,7 +321,8 @@ final class GroupCommand {
         void run(BraidClient client) {
             Admin admin = client.admin();
             List<String> refused = client.await(admin.doubtedGroups());
-            List<Integer> shards = client.await(force ? admin.acceptNewGroups(lost, fresh) : admin.previewAcceptNewGroups())
+            List<Integer> shards = client.await(
+                            force ? admin.acceptNewGroups(lost, fresh) : admin.previewAcceptNewGroups())
                     .shards();
             String verdict = force
                     ? "Groups that are not known now count as new."
@@ -328,7 +333,8 @@ final class GroupCommand {
                             .formatted(Words.shards(shards), verdict);
             String toName = force || refused.isEmpty()
                     ? ""
-                    : "\nThese Kafka groups were refused, so name each with --lost or --new: " + String.join(", ", refused) + ".";
+                    : "\nThese Kafka groups were refused, so name each with --lost or --new: "
+                            + String.join(", ", refused) + ".";
             output().print(new Accepted(force, shards, refused), state + toName);
         }
     }

@@ -64,7 +64,7 @@ final class RecoveryReport {
         if (applied && steps.stream().anyMatch(step -> step.shard() >= 0)) {
             text.append("A group that these shards do not know may be a lost one, so it starts early or gets an error.")
                     .append(" Once all of yours are back, run 'braid group accept-new'.")
-.append(" Kafka consumers without a group wait for that.\n");
+                    .append(" Kafka consumers without a group wait for that.\n");
         }
         if (steps.stream().anyMatch(step -> step.shard() >= 0)) {
             text.append("Groups that may have lost changes, a seek or a drop stop until 'braid group resume'.\n");

@@ -79,7 +79,8 @@ class GroupCommandTest {
             shell.run("table", "create", "orders").succeeded();
             shell.run("put", "orders", "before", "1").succeeded();
 
-            shell.run("group", "declare", "billing", "--feed", "orders", "--start", "latest").succeeded();
+            shell.run("group", "declare", "billing", "--feed", "orders", "--start", "latest")
+                    .succeeded();
             shell.run("put", "orders", "after", "2").succeeded();
             assertThat(shell.run("group", "show", "billing").succeeded()).contains("Lag: 1 change,");
             shell.run("group", "declare", "billing", "--feed", "orders", "--start", "latest")
@@ -102,8 +103,7 @@ class GroupCommandTest {
             shell.run("cluster", "recover", "--restored", "--force").succeeded();
 
             assertThat(shell.run("group", "accept-new").succeeded()).contains("may have lost groups", "--force");
-            assertThat(shell.run("group", "accept-new", "--force").succeeded())
-                    .contains("now count as new");
+            assertThat(shell.run("group", "accept-new", "--force").succeeded()).contains("now count as new");
             assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
         }
     }

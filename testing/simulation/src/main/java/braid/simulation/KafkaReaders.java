@@ -1,17 +1,16 @@
 package braid.simulation;
 
-import braid.client.Admin;
-import braid.protocol.GroupProtocol.StreamStatus;
-import braid.client.Start;
 import static braid.model.Invariants.check;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
+import braid.client.Start;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.Numbering;
 import braid.testing.SimHost;
@@ -36,7 +35,8 @@ final class KafkaReaders implements Readers {
     private final List<SimKafkaMember> members = new ArrayList<>();
     private final KafkaTeam team;
     private CompletableFuture<?> resumption = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> acceptance = CompletableFuture.failedFuture(new IllegalStateException("Not asked yet"));
+    private CompletableFuture<?> acceptance =
+            CompletableFuture.failedFuture(new IllegalStateException("Not asked yet"));
     private boolean settled;
 
     /** Keeps their machines in {@code clients}. The group must see every change if the run {@code keepsAll}. */
@@ -57,7 +57,9 @@ final class KafkaReaders implements Readers {
         } else {
             cluster.operatorHost
                     .loop()
-                    .schedule(cluster.random().nextLong(DECLARING_MICROS), () -> declare(keepsAll || cluster.random().nextBoolean()));
+                    .schedule(
+                            cluster.random().nextLong(DECLARING_MICROS),
+                            () -> declare(keepsAll || cluster.random().nextBoolean()));
         }
     }
 
@@ -65,7 +67,9 @@ final class KafkaReaders implements Readers {
     private void declare(boolean atEarliest) {
         Futures.whenDone(
                 cluster.operatorHost.loop(),
-                cluster.operator.groups().declare(team.name(), feed.name(), atEarliest ? Start.earliest() : Start.latest()),
+                cluster.operator
+                        .groups()
+                        .declare(team.name(), feed.name(), atEarliest ? Start.earliest() : Start.latest()),
                 declared -> {
                     for (StreamStatus stream : declared.streams()) {
                         team.log().onDeclared(stream.stream(), stream.offset());
@@ -166,7 +170,8 @@ final class KafkaReaders implements Readers {
                 members.stream().flatMap(member -> member.consumers.stream()).toList();
         long covered = ofGroup.stream().map(each -> each.partition).distinct().count();
         boolean isTeamDone = team.log().isToldIfDue()
-                && (team.log().isExcused() || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)));
+                && (team.log().isExcused()
+                        || (covered == partitions && ofGroup.stream().allMatch(this::isAtTheEnd)));
         if (isTeamDone && cluster.history.loss() != null && acceptance.isCompletedExceptionally()) {
             // Consumers without a group wait for this.
             acceptance = cluster.operator.admin().acceptNewGroups(List.of(team.name()), List.of());

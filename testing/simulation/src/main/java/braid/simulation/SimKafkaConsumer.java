@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.Earliest;
 import static braid.model.Invariants.check;
 import static braid.simulation.SimKafkaClient.unlessRetriable;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
 import braid.link.Futures;
+import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Header;
 import braid.protocol.KafkaProtocol;
@@ -132,7 +132,11 @@ final class SimKafkaConsumer {
                 // A partition that was empty at a loss has its first record beyond the jump.
                 boolean hasJumped = cluster.history.loss() != null && answer.offset() >= KafkaProtocol.LEAST_JUMP;
                 long position = hasJumped ? answer.offset() % KafkaProtocol.SHIFT_STEP : answer.offset();
-                check(position == 0 || (cluster.plan.trims() && feed.earliest() != Earliest.WHOLE), "A partition begins late", this, answer);
+                check(
+                        position == 0 || (cluster.plan.trims() && feed.earliest() != Earliest.WHOLE),
+                        "A partition begins late",
+                        this,
+                        answer);
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else {
                 reading.startsAtLatest();

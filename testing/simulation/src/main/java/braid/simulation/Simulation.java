@@ -1,10 +1,10 @@
 package braid.simulation;
 
-import braid.model.Earliest;
 import static braid.model.Invariants.check;
 
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Table;
 import braid.model.View;
@@ -81,7 +81,8 @@ public final class Simulation {
         Feed changes =
                 cluster.createFeed("changes", List.of("orders", "stock", "events"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
-        Feed topic = world.await(cluster.operator.admin().setEarliest(changes.name(), cluster.pick(List.of(Earliest.values()))));
+        Feed topic = world.await(
+                cluster.operator.admin().setEarliest(changes.name(), cluster.pick(List.of(Earliest.values()))));
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -115,7 +116,7 @@ public final class Simulation {
         others.add(new KafkaReaders(cluster, topic, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
-        
+
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {

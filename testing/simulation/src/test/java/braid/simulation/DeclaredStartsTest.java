@@ -2,75 +2,19 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.ReadOptions;
-import braid.client.SeekOptions;
 import braid.client.Start;
-import braid.config.NodeConfig.Policy;
-import braid.group.GroupRouter;
-import braid.link.LinkProtocol.Failure;
 import braid.model.ErrorCode;
-import braid.model.Table;
-import braid.protocol.GroupProtocol.GetGroupTicket;
-import braid.protocol.GroupProtocol.KafkaGroup;
-import braid.protocol.GroupProtocol.KafkaOffset;
-import braid.protocol.GroupProtocol.Lag;
-import braid.protocol.GroupProtocol.ReadKafkaGroup;
-import braid.protocol.GroupProtocol.StreamStatus;
-import braid.protocol.GroupProtocol.WriteKafkaGroup;
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.KafkaProtocol.Goal;
-import braid.protocol.KafkaProtocol.Offset;
-import braid.simulation.SimCluster.Plan;
-import braid.wire.Bytes;
-import braid.wire.Envelope;
-import braid.client.GroupOptions;
-import braid.model.BraidException;
-import braid.model.Earliest;
 import braid.protocol.GroupProtocol.GroupStatus;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.HeartbeatResponseData;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
-import org.apache.kafka.common.message.JoinGroupResponseData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
-import org.apache.kafka.common.message.SyncGroupResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Kafka group whose start an operator has declared begins exactly there, whatever its consumers have done. */
 final class DeclaredStartsTest extends KafkaGroupStory {
@@ -158,7 +102,9 @@ final class DeclaredStartsTest extends KafkaGroupStory {
         save(2, this::keyOfStream);
 
         assertRefused(ErrorCode.ALREADY_EXISTS, () -> declare(TOPIC, Start.latest()));
-        assertRefused(ErrorCode.ALREADY_EXISTS, () -> world.await(cluster.operator.groups().declareClientStart(group)));
+        assertRefused(
+                ErrorCode.ALREADY_EXISTS,
+                () -> world.await(cluster.operator.groups().declareClientStart(group)));
         assertThat(starts(TOPIC)).containsExactly(1L, 1L);
     }
 
@@ -209,7 +155,11 @@ final class DeclaredStartsTest extends KafkaGroupStory {
         var request = new FetchRequestData()
                 .setMaxWaitMs(2_000)
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(asked))));
-        var answer = call(request, 12, FetchResponseData.class).responses().get(0).partitions().get(0);
+        var answer = call(request, 12, FetchResponseData.class)
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
         assertThat(answer.errorCode()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
 

@@ -1,8 +1,8 @@
 package braid.simulation;
 
-import braid.model.Earliest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Earliest;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
@@ -118,7 +118,9 @@ final class KafkaFetchesTest extends Story {
     /** So kafka-go does without a group, and tells its program nothing. */
     @ExpectedToFail
     void readerThatRaisesAnExpiredOffsetToTheBeginningIsRefused() {
-        assertThat(errorAtTheBeginningAfterAnExpiry(Earliest.YOUNG)).as(ExpectedToFail.SYMPTOM).isNotEqualTo(Errors.NONE);
+        assertThat(errorAtTheBeginningAfterAnExpiry(Earliest.YOUNG))
+                .as(ExpectedToFail.SYMPTOM)
+                .isNotEqualTo(Errors.NONE);
     }
 
     @Test

@@ -124,7 +124,7 @@ final class KafkaWatermarksTest extends Story {
         }
 
         long[] end = {120};
- assertThat(world.await(send(end)).get(0).logStartOffset()).isZero();
+        assertThat(world.await(send(end)).get(0).logStartOffset()).isZero();
         for (long earliest = 0; earliest < end[0]; ) {
             earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)))
                     .beginning();
@@ -136,7 +136,9 @@ final class KafkaWatermarksTest extends Story {
                 assertThat(start).isGreaterThanOrEqualTo(earliest);
             }
         }
-        assertThat(world.await(send(end)).get(0).logStartOffset()).as("once nothing is left").isEqualTo(end[0]);
+        assertThat(world.await(send(end)).get(0).logStartOffset())
+                .as("once nothing is left")
+                .isEqualTo(end[0]);
     }
 
     /** Java's client skips an end of -1 and refuses an answer that lacks a partition. librdkafka does the opposite. */

@@ -152,9 +152,11 @@ final class LostGroupsTest extends Story {
         put(0, "older");
         assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
 
-        assertThatThrownBy(() -> world.await(client.admin().acceptNewGroups())).hasMessageContainingAll(inLostShard, "--lost", "--new");
+        assertThatThrownBy(() -> world.await(client.admin().acceptNewGroups()))
+                .hasMessageContainingAll(inLostShard, "--lost", "--new");
 
-        assertThat(world.await(client.admin().previewAcceptNewGroups()).shards()).containsExactly(1);
+        assertThat(world.await(client.admin().previewAcceptNewGroups()).shards())
+                .containsExactly(1);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import braid.model.Earliest;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.json.ChangeWriter;
 import braid.model.Cursor;
+import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;

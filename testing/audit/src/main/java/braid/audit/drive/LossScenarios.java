@@ -225,7 +225,10 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
             scene.awaitAnswers(AuditRun.PATIENCE);
             return scene.failures.get() == failures;
         });
-        scene.retrying("accept new groups", () -> faults.ask(admin -> admin.doubtedGroups().thenCompose(lost -> admin.acceptNewGroups(lost, List.of()))));
+        scene.retrying(
+                "accept new groups",
+                () -> faults.ask(
+                        admin -> admin.doubtedGroups().thenCompose(lost -> admin.acceptNewGroups(lost, List.of()))));
         scene.lost(restore, complete, from, until, commanded, done);
         resumeKafkaGroups();
     }

@@ -1,8 +1,8 @@
 package braid.kafka.peers;
 
-import braid.model.Earliest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Earliest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,7 +112,7 @@ class FlinkTest extends Peers {
         braid.await(braid.admin().createTable("orders", 200));
         braid.await(braid.admin().createFeed("changes", List.of("orders"), 6));
         braid.await(braid.admin().setEarliest("changes", owed));
-write(0, 1);
+        write(0, 1);
         JobClient first = start(new Configuration());
         await(
                 "a checkpoint",

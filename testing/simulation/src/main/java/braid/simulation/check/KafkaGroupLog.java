@@ -1,6 +1,5 @@
 package braid.simulation.check;
 
-import org.jspecify.annotations.Nullable;
 import static braid.protocol.KafkaProtocol.LEAST_JUMP;
 import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.check.Promises.require;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a Kafka group was given, committed and was told, in a run that may trim or lose changes. No commit may carry it past
@@ -41,7 +41,10 @@ public final class KafkaGroupLog {
     }
 
     public void onNoOffset(int partition) {
-        require(!isDeclared || history.loss() != null, "A declared Kafka group was left to choose its start", partition);
+        require(
+                !isDeclared || history.loss() != null,
+                "A declared Kafka group was left to choose its start",
+                partition);
     }
 
     public void onRecord(int partition, long offset, Write write) {
@@ -57,7 +60,6 @@ public final class KafkaGroupLog {
         int position = (int) (offset % SHIFT_STEP);
         int missed = positionsIn(partition).nextClearBit(firstCommits.computeIfAbsent(partition, none -> position));
         require(missed >= position || isTraceless(), "A Kafka group skipped a record", partition, missed, offset);
-        
     }
 
     /** A member's program has seen the error of a join. */
@@ -104,7 +106,11 @@ public final class KafkaGroupLog {
         List<Delivery> lost = deliveries.stream()
                 .filter(each -> each.write.lost && !isTraceless())
                 .toList();
-        require(lost.isEmpty() || firstUnpermitted == null, "A Kafka group went on from a lost change", lost, String.valueOf(firstUnpermitted));
+        require(
+                lost.isEmpty() || firstUnpermitted == null,
+                "A Kafka group went on from a lost change",
+                lost,
+                String.valueOf(firstUnpermitted));
         return isTold || lost.isEmpty();
     }
 
