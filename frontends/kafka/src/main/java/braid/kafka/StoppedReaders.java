@@ -71,27 +71,34 @@ final class StoppedReaders {
         String topic = claim.feed().name();
         int known = claim.numbering().recoveries();
         CompletableFuture<Void> checked = listAfter(known)
-                .thenCompose(all -> groupOf(consumer, all, new Choice(topic, true))
-                        .thenAccept(stopped -> stopped.ifPresent(name -> {
-                            throw new BraidException(
-                                    ErrorCode.UNAVAILABLE,
-                                    "Its host and client.id are those of a consumer of group '%s', so it waits for 'braid group resume'."
-                                            .formatted(name));
-                        }))
-                        .thenCompose(none -> context.hasGroupsInDoubt(known)
-                                ? groupOf(consumer, all, new Choice(topic, false))
-                                        .thenAccept(running -> running.orElseThrow(StoppedReaders::unknown))
-                                : completedFuture(null)));
+                .thenCompose(all -> requireNotStopped(consumer, all, topic)
+                        .thenCompose(none ->
+                                context.hasGroupsInDoubt(known) ? requireKnown(consumer, all, topic) : completedFuture(null)));
         return KafkaErrors.orElse(checked.thenApply(passed -> claim), why -> {
             hasRefused = true;
             throw new BraidException(ErrorCode.UNAVAILABLE, why.getMessage());
         });
     }
 
-    private static BraidException unknown() {
-        return new BraidException(
-                ErrorCode.UNAVAILABLE,
-                "It may belong to a group that a restore or a recovery has lost, so it waits for 'braid group accept-new'.");
+    private CompletableFuture<Void> requireNotStopped(long consumer, Listing all, String topic) {
+        return groupOf(consumer, all, new Choice(topic, true)).thenAccept(stopped -> {
+            if (stopped.isPresent()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Its host and client.id are those of a consumer of group '%s', so it waits for 'braid group resume'."
+                                .formatted(stopped.get()));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> requireKnown(long consumer, Listing all, String topic) {
+        return groupOf(consumer, all, new Choice(topic, false)).thenAccept(running -> {
+            if (running.isEmpty()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "It may belong to a group that a restore or a recovery has lost, so it waits for 'braid group accept-new'.");
+            }
+        });
     }
 
     /** Only another recovery stops a group, so the answer is kept for as long as it holds up nobody. */
