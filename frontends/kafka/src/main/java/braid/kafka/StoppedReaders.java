@@ -72,8 +72,9 @@ final class StoppedReaders {
         int known = claim.numbering().recoveries();
         CompletableFuture<Void> checked = listAfter(known)
                 .thenCompose(all -> requireNotStopped(consumer, all, topic)
-                        .thenCompose(none ->
-                                context.hasGroupsInDoubt(known) ? requireKnown(consumer, all, topic) : completedFuture(null)));
+                        .thenCompose(none -> context.hasGroupsInDoubt(known)
+                                ? requireKnown(consumer, all, topic)
+                                : completedFuture(null)));
         return KafkaErrors.orElse(checked.thenApply(passed -> claim), why -> {
             hasRefused = true;
             throw new BraidException(ErrorCode.UNAVAILABLE, why.getMessage());
