@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.protocol.AdminProtocol.SetEarliest;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -27,7 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** Keeps in the catalog where a table's Kafka producers may put a key, and whether a feed has a topic. */
+/** Keeps in the catalog where a table's Kafka producers may put a key, whether a feed has a topic, and what its earliest offset gives. */
 final class TopicRules {
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -51,13 +52,14 @@ final class TopicRules {
         editor.serve(
                 SetPartitioner.class,
                 request -> order(request.ticket(), request.table(), feed -> declaring(feed, request.partitioner())));
-        editor.serve(AllowUnaligned.class, request -> order(request.ticket(), request.feed(), TopicRules::withTopic));
+        editor.serve(AllowUnaligned.class, request -> order(request.ticket(), request.feed(), feed -> withoutPrefixes(feed).withKafkaRules(feed.keyRule(), false)));
+        editor.serve(SetEarliest.class, request -> order(request.ticket(), request.feed(), feed -> withoutPrefixes(feed).withEarliest(request.earliest())));
         editor.serve(ProposePartitioner.class, this::narrow);
     }
 
-    private static Feed withTopic(Feed feed) {
+    private static Feed withoutPrefixes(Feed feed) {
         require(feed.prefixes().isEmpty(), "'%s' is a prefix feed, which has no Kafka topic.", feed.name());
-        return feed.withKafkaRules(feed.keyRule(), false);
+        return feed;
     }
 
     private CompletableFuture<Created> order(long ticket, String name, UnaryOperator<Feed> change) {
@@ -113,7 +115,7 @@ final class TopicRules {
             draft.put(
                     Schema.FEED,
                     before.id(),
-                    stored.with(stored.feed().withKafkaRules(after.keyRule(), after.isWithheld())));
+                    stored.with(after.withLayouts(List.of())));
         }
     }
 }

@@ -1,5 +1,10 @@
 package braid.json;
 
+import braid.client.Admin;
+import braid.model.Earliest;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import static braid.protocol.Arguments.require;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
@@ -14,7 +19,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A feed; {@code layout} is the version of its present layout. */
-public record FeedView(String name, List<String> tables, List<String> prefixes, int streams, long layout) {
+public record FeedView(
+        String name, List<String> tables, List<String> prefixes, int streams, long layout, String earliest, boolean kafkaTopic) {
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed) {
@@ -49,12 +55,24 @@ public record FeedView(String name, List<String> tables, List<String> prefixes, 
         }
     }
 
+    /** Changes what is given of a feed's rules for Kafka clients. */
+    public static CompletableFuture<FeedView> set(Admin admin, String name, @Nullable String earliest, boolean unaligned) {
+        if (earliest == null) {
+            require(unaligned, "Give 'earliest' or 'unaligned'.");
+            return admin.allowUnaligned(name).thenApply(FeedView::of);
+        }
+        return admin.setEarliest(name, Earliest.parse(earliest))
+                .thenCompose(feed -> unaligned ? admin.allowUnaligned(name) : CompletableFuture.completedFuture(feed))
+                .thenApply(FeedView::of);
+    }
+
     public static FeedView of(Feed feed) {
         return new FeedView(
                 feed.name(),
                 feed.tables().stream().map(Table::name).toList(),
                 feed.prefixes(),
                 feed.streams(),
-                feed.layout().version());
+                feed.layout().version(),
+                feed.earliest().word(), feed.hasTopic());
     }
 }

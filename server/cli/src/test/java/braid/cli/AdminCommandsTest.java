@@ -21,6 +21,8 @@ class AdminCommandsTest {
             assertThat(shell.run("table", "create", "stock", "--partition-by", "prefix:/")
                             .succeeded())
                     .contains("has no Kafka topic", "--unaligned");
+            shell.run("feed", "set", "stock").failedWith(ErrorCode.INVALID_ARGUMENT, "unaligned");
+            assertThat(json(shell, "feed", "set", "stock", "--unaligned").get("kafka_topic").asBoolean()).isTrue();
             var bins = json(
                     shell,
                     "table",

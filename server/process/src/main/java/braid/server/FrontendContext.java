@@ -45,6 +45,7 @@ public final class FrontendContext {
     private final Confirmations confirmations;
     private volatile int recoveries;
     private volatile Map<Integer, Feed> tables = Map.of();
+    private volatile boolean hasGroupsInDoubt;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -148,6 +149,11 @@ public final class FrontendContext {
         return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
 
+    /** Returns whether one of so many recoveries, or a later one, may have lost groups for which no operator has accounted. */
+    public boolean hasGroupsInDoubt(int knownRecoveries) {
+        return recoveries < knownRecoveries || hasGroupsInDoubt;
+    }
+
     /** See {@link Confirmations#confirm}. The answer comes on the loop. */
     CompletableFuture<Void> confirm(BitSet shards, int known) {
         return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
@@ -222,6 +228,7 @@ public final class FrontendContext {
     private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
         Runnable copy = () -> {
+            hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
             tables = catalog.tables();
         };

@@ -11,6 +11,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Position;
+import braid.wire.ByteWriter;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,23 @@ final class OldCursorsTest extends Story {
                 .toList();
         assertThat(readAfter(advised.get(0))).hasSize(100);
         assertThat(readAfter(advised.get(1))).hasSize(changesInStreamZero());
+    }
+
+    /** Releases up to 0.3.0 gave no epochs at all, and their other cursors must resume. */
+    @ExpectedToFail
+    void aShortCursorOfTheFirstLayoutSkipsNothingWithoutTheOption() {
+        ByteWriter stored = new ByteWriter();
+        stored.writeRaw(asStored(cursorAfterAResize(), true).toBytes(), 0, 32);
+        stored.writeFixed(stored.view().checksum(), 4);
+        Cursor old = Cursor.fromBytes(stored.toArray());
+        save(100, i -> "key" + i);
+        assertThat(read(ReadOptions.feed("changes")
+                        .firstLayout()
+                        .from(Start.after(old))
+                        .untilNow()))
+                .hasSize(100);
+
+        assertThat(readAfter(old)).as(ExpectedToFail.SYMPTOM).hasSize(100);
     }
 
     @Test
