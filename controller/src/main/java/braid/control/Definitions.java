@@ -26,7 +26,6 @@ import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
-import braid.protocol.AdminProtocol.SetEarliest;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.Shards;

@@ -1,6 +1,5 @@
 package braid.control;
 
-import braid.protocol.AdminProtocol.SetEarliest;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +20,7 @@ import braid.model.Partitioner;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.Created;
+import braid.protocol.AdminProtocol.SetEarliest;
 import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.KafkaChecks.ProposePartitioner;
 import braid.topic.TopicProtocol.ReadPartitioners;
@@ -52,8 +52,18 @@ final class TopicRules {
         editor.serve(
                 SetPartitioner.class,
                 request -> order(request.ticket(), request.table(), feed -> declaring(feed, request.partitioner())));
-        editor.serve(AllowUnaligned.class, request -> order(request.ticket(), request.feed(), feed -> withoutPrefixes(feed).withKafkaRules(feed.keyRule(), false)));
-        editor.serve(SetEarliest.class, request -> order(request.ticket(), request.feed(), feed -> withoutPrefixes(feed).withEarliest(request.earliest())));
+        editor.serve(
+                AllowUnaligned.class,
+                request -> order(
+                        request.ticket(),
+                        request.feed(),
+                        feed -> withoutPrefixes(feed).withKafkaRules(feed.keyRule(), false)));
+        editor.serve(
+                SetEarliest.class,
+                request -> order(
+                        request.ticket(),
+                        request.feed(),
+                        feed -> withoutPrefixes(feed).withEarliest(request.earliest())));
         editor.serve(ProposePartitioner.class, this::narrow);
     }
 
@@ -112,10 +122,7 @@ final class TopicRules {
     private void store(Draft draft, Feed before, Feed after) {
         if (!after.equals(before)) {
             Definition stored = requireNonNull(catalog.definition(before.id()));
-            draft.put(
-                    Schema.FEED,
-                    before.id(),
-                    stored.with(after.withLayouts(List.of())));
+            draft.put(Schema.FEED, before.id(), stored.with(after.withLayouts(List.of())));
         }
     }
 }

@@ -15,7 +15,6 @@ import braid.json.SeekView;
 import braid.json.StatusView;
 import braid.json.TableView;
 import braid.model.BraidException;
-import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Partitioner;
@@ -139,7 +138,13 @@ final class AdminRoutes {
 
     private static void setFeed(Exchange exchange) throws IOException {
         Body body = new Body(exchange, "earliest", "unaligned");
-        exchange.reply(OK, FeedView.set(admin(exchange), exchange.name(), body.optionalText("earliest").orElse(null), body.flag("unaligned")));
+        exchange.reply(
+                OK,
+                FeedView.set(
+                        admin(exchange),
+                        exchange.name(),
+                        body.optionalText("earliest").orElse(null),
+                        body.flag("unaligned")));
     }
 
     private static void move(Exchange exchange) throws IOException {

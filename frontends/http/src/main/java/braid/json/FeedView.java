@@ -1,10 +1,9 @@
 package braid.json;
 
+import static braid.protocol.Arguments.require;
+
 import braid.client.Admin;
 import braid.model.Earliest;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import static braid.protocol.Arguments.require;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
@@ -16,11 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A feed; {@code layout} is the version of its present layout. */
 public record FeedView(
-        String name, List<String> tables, List<String> prefixes, int streams, long layout, String earliest, boolean kafkaTopic) {
+        String name,
+        List<String> tables,
+        List<String> prefixes,
+        int streams,
+        long layout,
+        String earliest,
+        boolean kafkaTopic) {
     /** A feed with what each of its streams has now. */
     public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
         public static Detail of(Feed feed) {
@@ -56,7 +63,8 @@ public record FeedView(
     }
 
     /** Changes what is given of a feed's rules for Kafka clients. */
-    public static CompletableFuture<FeedView> set(Admin admin, String name, @Nullable String earliest, boolean unaligned) {
+    public static CompletableFuture<FeedView> set(
+            Admin admin, String name, @Nullable String earliest, boolean unaligned) {
         if (earliest == null) {
             require(unaligned, "Give 'earliest' or 'unaligned'.");
             return admin.allowUnaligned(name).thenApply(FeedView::of);
@@ -73,6 +81,7 @@ public record FeedView(
                 feed.prefixes(),
                 feed.streams(),
                 feed.layout().version(),
-                feed.earliest().word(), feed.hasTopic());
+                feed.earliest().word(),
+                feed.hasTopic());
     }
 }

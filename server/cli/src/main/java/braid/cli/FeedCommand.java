@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.json.FeedView;
-import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Words;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -46,7 +45,8 @@ final class FeedCommand {
                                 feed.prefixes().isEmpty() ? "-" : String.join(" ", feed.prefixes()),
                                 feed.streams(),
                                 feed.layout(),
-                                feed.earliest(), feed.kafkaTopic() ? "yes" : "no"))
+                                feed.earliest(),
+                                feed.kafkaTopic() ? "yes" : "no"))
                         .toList());
     }
 
@@ -176,7 +176,8 @@ final class FeedCommand {
                 paramLabel = "OWED",
                 description =
                         "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
-        @Nullable String earliest;
+        @Nullable
+        String earliest;
 
         @Mixin
         Unaligned unaligned = new Unaligned();

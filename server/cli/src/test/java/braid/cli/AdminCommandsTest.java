@@ -22,7 +22,10 @@ class AdminCommandsTest {
                             .succeeded())
                     .contains("has no Kafka topic", "--unaligned");
             shell.run("feed", "set", "stock").failedWith(ErrorCode.INVALID_ARGUMENT, "unaligned");
-            assertThat(json(shell, "feed", "set", "stock", "--unaligned").get("kafka_topic").asBoolean()).isTrue();
+            assertThat(json(shell, "feed", "set", "stock", "--unaligned")
+                            .get("kafka_topic")
+                            .asBoolean())
+                    .isTrue();
             var bins = json(
                     shell,
                     "table",
