@@ -133,6 +133,7 @@ final class Probe {
                 tallies.feeds(),
                 List.of(),
                 false,
+                false,
                 false);
     }
 
@@ -169,10 +170,11 @@ final class Probe {
                 List.of(),
                 List.of(),
                 context.counters().tenants().heaviest(),
-                context.counters().droppedProducers().anyInTheLastHour(),
+                context.counters().droppedProducers().anyLately(),
                 context.counters()
                         .rollbackSigns()
-                        .isUnexplained(catalog.recoveries().size()));
+                        .isUnexplained(catalog.recoveries().size()),
+                context.counters().waitingProducers().anyLately());
     }
 
     private boolean isCalm() {

@@ -16,6 +16,7 @@ import braid.protocol.KafkaChecks.StampBarrier;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -124,6 +125,19 @@ final class StoredGroup {
     CompletableFuture<Void> keep(List<KafkaOffset> given) {
         given.forEach(this::put);
         return write();
+    }
+
+    /** Stores where the consumer on a connection has chosen its own start. A rebalance may be under way, of which nothing is stored. */
+    void keepOwnStarts(Call<?> call) {
+        Map<String, BitSet> chosen = call.connection().claims.ownStarts.take(name, group);
+        if (chosen.isEmpty()) {
+            return;
+        }
+        Bytes noted = Generation.decode(state).with(group.onOwnStarts(chosen)).encode();
+        if (!noted.equals(state)) {
+            state = noted;
+            var unused = write();
+        }
     }
 
     CompletableFuture<Void> delete(List<TopicPartition> partitions) {

@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.Partitioner;
 import braid.model.Right.Level;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;
@@ -109,9 +110,14 @@ final class TopicAdmin {
                         .client
                         .admin()
                         .onlyIf(call::awaited)
-                        .createPinnedTable(topic.name(), partitions)
+                        .createPinnedTable(topic.name(), partitions, partitionerFor(call))
                         .thenApply(feed -> accepted(result, Topics.partitionsOf(feed), settings));
         return KafkaErrors.orElse(created, why -> refusal(result, why));
+    }
+
+    /** A copy keeps the partitions of its source, whatever chose them. */
+    private static Partitioner partitionerFor(Call<?> call) {
+        return call.isFromMirrorMaker() ? Partitioner.ANY : Partitioner.AUTO;
     }
 
     private static CreatableTopicResult accepted(CreatableTopicResult result, int partitions, TopicSettings settings) {
