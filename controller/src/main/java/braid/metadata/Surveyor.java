@@ -40,8 +40,8 @@ public final class Surveyor {
             CatalogCopy catalog,
             LongSupplier historyBytes,
             BooleanSupplier onProbation,
- Supplier<Losses> losses) {
- this.losses = losses;
+            Supplier<Losses> losses) {
+        this.losses = losses;
         this.onProbation = onProbation;
         this.historyBytes = historyBytes;
         this.context = context;

@@ -90,8 +90,7 @@ public final class ReplicaAssigner {
                         Set<Copy> stalled = stalls.find(
                                 catalog.holdings(), census, context.loop().nowMicros());
                         return plan(
-                                node -> census.isUp(node)
-                                        && census.canSave(node),
+                                node -> census.isUp(node) && census.canSave(node),
                                 shard -> canBeCopied(shard, census),
                                 stalled);
                     })

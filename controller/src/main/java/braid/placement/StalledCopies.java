@@ -29,7 +29,9 @@ final class StalledCopies {
         Set<Copy> stopped = new HashSet<>();
         for (Holding holding : holdings) {
             census.lackingAVote(holding).stream()
-                    .filter(node -> !census.canSave(node) || census.isStuckAside(node, holding.shard()) || census.isCutFromLeader(node, holding.shard()))
+                    .filter(node -> !census.canSave(node)
+                            || census.isStuckAside(node, holding.shard())
+                            || census.isCutFromLeader(node, holding.shard()))
                     .forEach(node -> stopped.add(new Copy(holding.shard(), node)));
         }
         stoppedSince.keySet().retainAll(stopped);

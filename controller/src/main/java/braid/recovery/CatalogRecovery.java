@@ -63,27 +63,23 @@ final class CatalogRecovery {
 
     private CompletableFuture<Done> takeOver(TakeOverCatalog request) {
         catalog.absorb(request.news());
-        return catalog.save()
-                .thenCompose(saved -> disposer.saveCatalog())
-                .thenApply(tried -> {
-                    Replicas replicas = shards.replicas();
-                    replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
-                    ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
-                    if (own.inTouch()
-                            || !RecoveryPlanner.continues(
-                                    own,
-                                    request.step().lastTerm(),
-                                    request.step().lastStamp())) {
-                        throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
-                    }
-                    disposer.requireCatalogSaved();
-                    takingOver = request.step();
-                    replicas.forceRecover(
-                            Catalog.SHARD,
-                            List.of(context.self()),
-                            Succession.of(catalog, Catalog.SHARD).term());
-                    return new Done();
-                });
+        return catalog.save().thenCompose(saved -> disposer.saveCatalog()).thenApply(tried -> {
+            Replicas replicas = shards.replicas();
+            replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
+            ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
+            if (own.inTouch()
+                    || !RecoveryPlanner.continues(
+                            own, request.step().lastTerm(), request.step().lastStamp())) {
+                throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
+            }
+            disposer.requireCatalogSaved();
+            takingOver = request.step();
+            replicas.forceRecover(
+                    Catalog.SHARD,
+                    List.of(context.self()),
+                    Succession.of(catalog, Catalog.SHARD).term());
+            return new Done();
+        });
     }
 
     /**

@@ -60,7 +60,8 @@ record LogComparer(Shards shards, Peers peers) {
      *
      * @param onlyHolder whether no other has that history, so that this one must read all its files first
      */
-    CompletableFuture<Comparison> compare(ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
+    CompletableFuture<Comparison> compare(
+            ReplicaStatus leftOut, Succession succession, int holder, boolean onlyHolder) {
         TermIds own = TermIds.of(shardOf(leftOut));
         long lastChange = lastChangeIn(leftOut);
         return peers.call(holder, new ReadTermIds(leftOut.shard(), succession.term()))
@@ -73,7 +74,8 @@ record LogComparer(Shards shards, Peers peers) {
                                     holder,
                                     new OfferFiles(
                                             leftOut.shard(), shared, leftOut.commitStamp() <= shared, onlyHolder))
-                            .handle((done, refusal) -> new Comparison(leftOut, succession.term(), keptThrough, refusal == null));
+                            .handle((done, refusal) ->
+                                    new Comparison(leftOut, succession.term(), keptThrough, refusal == null));
                 });
     }
 

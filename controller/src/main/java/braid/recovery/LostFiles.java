@@ -46,7 +46,8 @@ public final class LostFiles {
     private static final int REST_PER_ATTEMPT = 10;
 
     /** One replica's part in an attempt. It has no file's name if it only helps to name tables. */
-    private record Job(StoredLog log, long keptThrough, @Nullable String name) {}
+    private record Job(
+            StoredLog log, long keptThrough, @Nullable String name) {}
 
     private final Host host;
     private final Shards shards;
@@ -115,7 +116,9 @@ public final class LostFiles {
         }
         List<Job> jobs = compared.stream()
                 .map(each -> new Job(
-                        requireNonNull(shards.get(each.shard())).replica().wholeLog(), each.keptThrough(), covers(each) ? null : nameFor(each)))
+                        requireNonNull(shards.get(each.shard())).replica().wholeLog(),
+                        each.keptThrough(),
+                        covers(each) ? null : nameFor(each)))
                 .toList();
         List<Fact> copy = catalog.factsAfter(Edition.NONE);
         List<Feed> ownTables = catalogIsLeftOut ? ownCatalog().tables() : List.of();

@@ -2,23 +2,18 @@ package braid.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.joining;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Edition;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
 import braid.link.Futures;
 import braid.metadata.CatalogSync;
 import braid.metadata.Census;
-import braid.metadata.Editor;
 import braid.metadata.Surveyor;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
-import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
@@ -32,8 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +61,12 @@ public final class ReplicaDisposer {
     private boolean freeing;
 
     public ReplicaDisposer(
-            NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, CatalogSync spreader, LostFiles lostFiles) {
+            NodeContext context,
+            Shards shards,
+            CatalogCopy catalog,
+            Surveyor surveyor,
+            CatalogSync spreader,
+            LostFiles lostFiles) {
         this.context = context;
         this.shards = shards;
         this.replicas = shards.replicas();
@@ -106,7 +104,8 @@ public final class ReplicaDisposer {
                 ? refusal
                 : new BraidException(
                         refusal.code(),
-                        refusal.getMessage() + " Its files " + LostFiles.PREFIX + "* have what a forced recovery lost: see 'braid node salvage'.");
+                        refusal.getMessage() + " Its files " + LostFiles.PREFIX
+                                + "* have what a forced recovery lost: see 'braid node salvage'.");
     }
 
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
@@ -130,7 +129,8 @@ public final class ReplicaDisposer {
     }
 
     private void look() {
-        lostFiles.forgetFailuresExcept(leftOut().stream().map(ReplicaStatus::shard).toList());
+        lostFiles.forgetFailuresExcept(
+                leftOut().stream().map(ReplicaStatus::shard).toList());
         if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
@@ -170,7 +170,12 @@ public final class ReplicaDisposer {
                             return Futures.all(leftOut().stream()
                                             .map(replica -> compare(replica, census))
                                             .toList())
-                                    .thenCompose(found -> saveAndDiscard(found.stream().flatMap(Optional::stream).filter(each -> due.contains(each.shard())).toList(), wholly));
+                                    .thenCompose(found -> saveAndDiscard(
+                                            found.stream()
+                                                    .flatMap(Optional::stream)
+                                                    .filter(each -> due.contains(each.shard()))
+                                                    .toList(),
+                                            wholly));
                         }));
     }
 

@@ -194,7 +194,8 @@ final class SuspendedTokensTest {
         world.runFor(Duration.ofSeconds(10));
 
         for (int node : List.of(1, 2)) {
-            assertThat(ReturningNodes.salvage(host(node).disk()).records()).containsExactly("revocation of token " + token);
+            assertThat(ReturningNodes.salvage(host(node).disk()).records())
+                    .containsExactly("revocation of token " + token);
         }
     }
 
@@ -213,7 +214,8 @@ final class SuspendedTokensTest {
         world.runFor(Duration.ofSeconds(5));
         revokeWithoutNodeZero(first, "leaver");
         start(0);
-        world.runUntil(() -> IntStream.of(1, 2).noneMatch(node -> host(node).disk().list("lost.catalog").isEmpty()));
+        world.runUntil(() -> IntStream.of(1, 2)
+                .noneMatch(node -> host(node).disk().list("lost.catalog").isEmpty()));
         kill(0, 1, 2);
         start(1, 2);
         world.runFor(Duration.ofSeconds(5));

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.catalog.Catalog;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
-import braid.replication.StoredLog;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.replication.StoredLog;
 import braid.shard.Command;
 import braid.testing.SimDisk;
 import braid.upkeep.UpkeepProtocol.GetPiece;
@@ -70,7 +70,8 @@ class LostFilesTest {
 
         cluster.runFor(10_000);
 
-        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("orders")).containsExactlyInAnyOrder("first", "second");
+        assertThat(ReturningNodes.salvage(cluster, 1).keys().get("orders"))
+                .containsExactlyInAnyOrder("first", "second");
     }
 
     @Test
@@ -260,9 +261,12 @@ class LostFilesTest {
         cluster.runFor(60_000);
 
         assertThat(cluster.status().problems())
-                .anyMatch(problem -> problem.contains("node 1, which sets shard 0 aside") && problem.contains("damaged"));
+                .anyMatch(
+                        problem -> problem.contains("node 1, which sets shard 0 aside") && problem.contains("damaged"));
         assertThat(cluster.readFile(1, file)).isEqualTo(damaged);
-        assertThat(cluster.copy(0).holdings()).filteredOn(holding -> holding.shard() > 0).allMatch(holding -> holding.replicas().contains(1));
+        assertThat(cluster.copy(0).holdings())
+                .filteredOn(holding -> holding.shard() > 0)
+                .allMatch(holding -> holding.replicas().contains(1));
     }
 
     @Test

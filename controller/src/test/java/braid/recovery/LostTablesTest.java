@@ -7,7 +7,6 @@ import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.PartitionSet;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.testing.SimDisk;
 import java.io.IOException;
@@ -121,7 +120,8 @@ class LostTablesTest {
         Set<String> found = new TreeSet<>(saved);
         for (int node : List.of(0, 3, 4)) {
             cluster.kill(node);
-            var inReplicas = ReturningNodes.read(ReplicaChanges.allOn(cluster.host(node).disk()));
+            var inReplicas =
+                    ReturningNodes.read(ReplicaChanges.allOn(cluster.host(node).disk()));
             found.addAll(inReplicas.keys().getOrDefault("#1", List.of()));
             found.addAll(ReturningNodes.salvage(cluster, node).keys().getOrDefault("#1", List.of()));
         }
@@ -149,7 +149,10 @@ class LostTablesTest {
 
     private static long salvagedAfterHalfAMinute(TestCluster cluster) throws IOException {
         cluster.runFor(30_000);
-        return ReturningNodes.read(ReplicaChanges.allOn(cluster.host(3).disk())).keys().getOrDefault("#2", List.of()).size();
+        return ReturningNodes.read(ReplicaChanges.allOn(cluster.host(3).disk()))
+                .keys()
+                .getOrDefault("#2", List.of())
+                .size();
     }
 
     /** Returns a client that has looked up a table since the backup to which the cluster has gone back. */

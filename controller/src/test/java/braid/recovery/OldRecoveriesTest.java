@@ -139,7 +139,9 @@ class OldRecoveriesTest {
     }
 
     private List<String> savedOn(int node) {
-        return ReturningNodes.salvage(cluster, node).keys().values().stream().flatMap(List::stream).toList();
+        return ReturningNodes.salvage(cluster, node).keys().values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void start(int... nodes) {

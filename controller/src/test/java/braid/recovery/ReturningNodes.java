@@ -62,7 +62,9 @@ public final class ReturningNodes {
     }
 
     static void deleteFiles(TestCluster cluster, int... nodes) {
-        IntStream.of(nodes).forEach(node -> filesOn(cluster, node).forEach(cluster.host(node).disk()::delete));
+        IntStream.of(nodes)
+                .forEach(node ->
+                        filesOn(cluster, node).forEach(cluster.host(node).disk()::delete));
     }
 
     /** Keeps every left-out replica with changes set aside, and the catalog's with them, by losing the requests to compare them. */

@@ -391,7 +391,9 @@ class TwoHistoriesTest {
         start(1, 2);
         cluster.runFor(20_000);
 
-        IntStream.of(1, 2).forEach(node -> assertThat(ReturningNodes.filesOn(cluster, node)).isEmpty());
+        IntStream.of(1, 2)
+                .forEach(node ->
+                        assertThat(ReturningNodes.filesOn(cluster, node)).isEmpty());
         assertEveryNodeFollows(0, 1, 2);
     }
 
@@ -728,7 +730,8 @@ class TwoHistoriesTest {
     }
 
     private void assertLostKeysAreOn(int... nodes) {
-        List<String> lost = keys("first").stream().filter(key -> !kept.contains(key)).toList();
+        List<String> lost =
+                keys("first").stream().filter(key -> !kept.contains(key)).toList();
         assertSavedOn(lost, nodes);
     }
 
@@ -740,7 +743,12 @@ class TwoHistoriesTest {
 
     private void assertPayrollIsSavedOn(int... nodes) {
         ReturningNodes.await(cluster, nodes);
-        IntStream.of(nodes).forEach(node -> assertThat(ReturningNodes.salvage(cluster, node).records()).singleElement().asString().startsWith("table payroll (#2)"));
+        IntStream.of(nodes)
+                .forEach(
+                        node -> assertThat(ReturningNodes.salvage(cluster, node).records())
+                                .singleElement()
+                                .asString()
+                                .startsWith("table payroll (#2)"));
     }
 
     private List<String> salvagedOrders(int node) {

@@ -12,7 +12,6 @@ import braid.host.Disk;
 import braid.model.Cursor;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.Diagnose;
-import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -105,9 +105,7 @@ abstract class RetireCommand extends ClientCommand {
                 "If it has missed a forced recovery, its data folder may have the only copy of"
                         + " acknowledged writes: start it once, and see 'braid node salvage'. Otherwise delete the folder.";
 
-        @Option(
-                names = "--force",
-                description = "Even if it has files of lost changes, or a restore has forgotten it.")
+        @Option(names = "--force", description = "Even if it has files of lost changes, or a restore has forgotten it.")
         boolean force;
 
         @Override

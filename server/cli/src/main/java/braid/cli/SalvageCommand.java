@@ -118,13 +118,15 @@ final class SalvageCommand extends BraidCommand {
         for (Path file : files) {
             if (!Files.isReadable(file)) {
                 throw new BraidException(
-                        ErrorCode.NOT_FOUND, file + " is no lost file and no data folder, or this user cannot read it.");
+                        ErrorCode.NOT_FOUND,
+                        file + " is no lost file and no data folder, or this user cannot read it.");
             }
             String name = file.getFileName().toString();
             if (name.startsWith(SoleCopies.JOURNAL_COPY)) {
                 terminal().err().println("Left out " + name + ", which is a plain copy of a damaged journal.");
             } else {
-                Disk folder = FileDisk.readOnly(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+                Disk folder = FileDisk.readOnly(
+                        Objects.requireNonNull(file.toAbsolutePath().getParent()));
                 opened.add(LostFile.open(folder, name));
             }
         }
@@ -179,15 +181,16 @@ final class SalvageCommand extends BraidCommand {
             parts.add((all ? "The replicas have these changes." : "A forced recovery lost these changes.")
                     + " Print a table's with --table. 'braid put' leaves out those that the table has.\n"
                     + "Take a shard from one node for each era: that with the highest last term, and then index.");
-            parts.add(Output.table(
-                    List.of("SHARD", "ERA", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES", "FILE"), rows));
+            parts.add(
+                    Output.table(List.of("SHARD", "ERA", "LAST TERM", "LAST INDEX", "TABLE", "CHANGES", "FILE"), rows));
         }
         if (!summary.catalog.isEmpty()) {
             parts.add("The cluster's catalog lacks these. Repeat the commands that made them.\n  "
                     + String.join("\n  ", summary.catalog));
         }
         if (summary.catalog.stream().anyMatch(line -> line.startsWith("table "))) {
-            parts.add("The cluster's own shards may have changes of a lost table too. 'braid cluster status' then names its #id.");
+            parts.add(
+                    "The cluster's own shards may have changes of a lost table too. 'braid cluster status' then names its #id.");
         }
         output().print(summary, parts.isEmpty() ? "What was read has no changes." : String.join("\n\n", parts));
     }
@@ -202,8 +205,7 @@ final class SalvageCommand extends BraidCommand {
         PrintStream out = terminal().out();
         ChangeWriter writer = new ChangeWriter(out);
         for (LostChanges source : sources) {
-            source.read(
-                    part -> part.name().equals(name), change -> print(writer, source.contents(), change));
+            source.read(part -> part.name().equals(name), change -> print(writer, source.contents(), change));
         }
         writer.generator().flush();
         if (out.checkError()) {

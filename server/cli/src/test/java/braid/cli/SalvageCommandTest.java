@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -82,8 +81,7 @@ class SalvageCommandTest {
             for (String table : tables) {
                 Path file = folder.resolve(table + ".jsonl");
                 Files.writeString(
-                        file,
-                        salvage(shell, cluster, 0, "--table", table).succeeded());
+                        file, salvage(shell, cluster, 0, "--table", table).succeeded());
                 shell.run("put", table, "--file", file).succeeded();
             }
             cluster.awaitReady();
@@ -112,8 +110,7 @@ class SalvageCommandTest {
             shell.run("put", "orders", "b", "new").succeeded();
             Path file = Files.writeString(
                     folder.resolve("orders.jsonl"),
-                    salvage(shell, cluster, 0, "--table", "orders")
-                            .succeeded());
+                    salvage(shell, cluster, 0, "--table", "orders").succeeded());
 
             shell.run("put", "orders", "--file", file).failedWith(ErrorCode.CONFLICT, "1 salvaged key");
             shell.run("put", "orders", "--file", file, "--outdated", "skip").succeeded();
@@ -144,7 +141,8 @@ class SalvageCommandTest {
                     .doesNotHaveDuplicates();
             salvage(shell, cluster, 0, "--table", "orders").failedWith(ErrorCode.INVALID_ARGUMENT, "one file");
             assertThat(lostFiles(cluster, 0))
-                    .map(file -> shell.run("node", "salvage", file, "--table", "orders").succeeded())
+                    .map(file -> shell.run("node", "salvage", file, "--table", "orders")
+                            .succeeded())
                     .satisfiesExactlyInAnyOrder(
                             lines -> assertThat(lines).hasLineCount(1).contains("\"key\":\"b\""),
                             lines -> assertThat(lines).hasLineCount(1).contains("\"key\":\"c\""));
@@ -165,11 +163,10 @@ class SalvageCommandTest {
                 recoverFromNodeTwo(cluster);
                 Files.writeString(
                         folder.resolve(round),
-                        salvage(shell, cluster, 0, "--table", "orders")
-                                .succeeded());
+                        salvage(shell, cluster, 0, "--table", "orders").succeeded());
                 for (Path file : lostFiles(cluster, 0)) {
- Files.delete(file);
- }
+                    Files.delete(file);
+                }
             }
 
             shell.run("put", "orders", "--file", folder.resolve("second")).succeeded();
@@ -250,7 +247,8 @@ class SalvageCommandTest {
         cluster.awaitReady();
     }
 
-    private static Shell.Result salvage(Shell shell, LocalCluster cluster, int node, Object... options) throws IOException {
+    private static Shell.Result salvage(Shell shell, LocalCluster cluster, int node, Object... options)
+            throws IOException {
         return shell.run(Stream.of(List.of("node", "salvage"), lostFiles(cluster, node), List.of(options))
                 .flatMap(List::stream)
                 .toArray());
@@ -258,7 +256,8 @@ class SalvageCommandTest {
 
     private static List<Path> lostFiles(LocalCluster cluster, int node) throws IOException {
         try (Stream<Path> files = Files.list(cluster.dataDir(node))) {
-            return files.filter(file -> file.getFileName().toString().startsWith("lost.")).toList();
+            return files.filter(file -> file.getFileName().toString().startsWith("lost."))
+                    .toList();
         }
     }
 

@@ -9,28 +9,24 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
-import braid.model.ChangeFormat;
 import braid.model.Feed;
-import braid.model.Position;
 import braid.placement.Assessment;
 import braid.recovery.LostChanges;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.testing.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -203,7 +199,11 @@ final class RivalHistories {
             deleted.retainAll(acknowledged);
             deleted.removeAll(inCluster);
             deleted.removeAll(saved);
-            check(deleted.isEmpty(), "A node deleted acknowledged changes that the cluster lacks", node.name(), deleted);
+            check(
+                    deleted.isEmpty(),
+                    "A node deleted acknowledged changes that the cluster lacks",
+                    node.name(),
+                    deleted);
             nowhere.removeAll(saved);
             saved.retainAll(read);
             check(saved.isEmpty(), "Changes were saved as lost that the cluster has", node.name(), saved);

@@ -3,7 +3,6 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
-import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;

@@ -140,13 +140,15 @@ final class GivenUpNodesTest extends Story {
 
     private void assertAllRejoinWithoutALostFile() {
         await(() -> cluster.votersOf(0).size() == 3);
-        assertThat(cluster.nodes).allMatch(node -> node.host.disk().list("lost.").isEmpty());
+        assertThat(cluster.nodes)
+                .allMatch(node -> node.host.disk().list("lost.").isEmpty());
     }
 
     private void assertTheWriteIsSaved() {
         for (SimNode node : List.of(node(0), node(1))) {
             List<String> keys = new ArrayList<>();
-            Salvager salvager = (table, position, change) -> keys.add(change.key().text());
+            Salvager salvager =
+                    (table, position, change) -> keys.add(change.key().text());
             salvager.takeLostFiles(node.host.disk());
             assertThat(keys).containsExactly("late");
         }

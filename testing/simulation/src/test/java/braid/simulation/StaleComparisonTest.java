@@ -1,12 +1,9 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
-import braid.model.Run;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,7 +3,6 @@ package braid.audit.drive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import braid.local.LocalCluster;
-import braid.model.BraidException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
