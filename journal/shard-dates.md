@@ -60,3 +60,16 @@ Seed 63016965 on commit 07d80830 was replayed, and failed as before: one write w
 The write was saved twice, once in each history, and both savings had one stamp. They are two changes, and the checker took them for one.
 
 One change cannot have two times now. Its time follows from the entries before it in its own log, and a later `Redate` begins at or above it. Two savings can still share a stamp, and the checker still tells them apart by the lost lead.
+
+## Checks
+
+With clock faults in every run, and the new episode in half of those without another, 150 random runs passed.
+
+Six real nodes ran under libfaketime. Release 0.6.1 made a shift of a day and saved 240 changes. After the upgrade all had the same times, and a start by time gave the same 60. Then the clocks went a day ahead and back twice more:
+
+| Down meanwhile | The first write took | It was dated | A start by time |
+| --- | --- | --- | --- |
+| Half the shards | 0.05 s | Rightly | Gave exactly the 34 later changes |
+| The other half, and the catalog | 1.10 s | Rightly | Gave exactly the 26 later changes |
+
+No change's time was different after the nodes' return, or after a restart of all.

@@ -28,6 +28,8 @@ final class KnownDates {
     }
 
     void hearOf(List<Shift> shifts) {
-        dates = dates.following(shifts, Stamps.NONE).forgettingThrough(Long.MAX_VALUE);
+        if (!shifts.isEmpty()) {
+            dates = dates.following(shifts, Stamps.NONE).forgettingThrough(Long.MAX_VALUE);
+        }
     }
 }

@@ -211,7 +211,8 @@ final class OneTimeTest extends Story {
         pass(1);
         put(cluster.operator, SHARDS - 1);
         pass(30);
-        Instant wanted = put(cluster.operator, SHARDS - 1);
+        var saved = world.await(cluster.operator.writer().put("orders", keyIn(SHARDS - 1), "v"));
+        Instant wanted = saved.time();
         ReadOptions since = ReadOptions.feed("changes").from(Start.at(wanted.minusSeconds(5)));
         assertThat(timesOf(cluster.operator, since)).containsExactly(wanted);
 
@@ -225,6 +226,14 @@ final class OneTimeTest extends Story {
         pass(20);
 
         assertThat(timesOf(operator, since)).containsExactly(wanted);
+        world.await(operator.groups().checkpoints("search", "changes", Start.latest()));
+        put(operator, SHARDS - 1);
+        pass(10);
+        assertThat(world.await(operator.groups().show("search")).streams().get(0).lag().millis())
+                .isBetween(9_000L, 13_000L);
+        assertThat(cluster.nodes)
+                .allSatisfy(node -> assertThat(node.node().context().catalog().dates().timeOf(saved.stamp()))
+                        .isEqualTo(wanted));
     }
 
     private Instant put(BraidClient client, int shard) {
