@@ -73,3 +73,6 @@ Six real nodes ran under libfaketime. Release 0.6.1 made a shift of a day and sa
 | The other half, and the catalog | 1.10 s | Rightly | Gave exactly the 26 later changes |
 
 No change's time was different after the nodes' return, or after a restart of all.
+
+Seed 5600035 of such runs failed: a start had passed over a change with a later time. That change was in shard 0, and the stream that was read had only shards 4 and 5, and had never moved.
+A start used to be one stamp for the whole cluster, and the checker held it against every change. It now holds it against those of the stream that was read.

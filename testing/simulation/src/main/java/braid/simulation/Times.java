@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import java.util.function.Predicate;
 import braid.model.Dates;
 import braid.model.Stamps;
 import braid.simulation.check.Write;
@@ -18,7 +19,7 @@ final class Times {
     /** After a loss, a write may be saved again. That can be at the same stamp, since stamps only count while the clocks are behind. */
     private record Saving(Write write, long stamp, boolean underALostShift) {}
 
-    private record Start(long millis, long afterStamp, long lowestClockMillis) {}
+    private record Start(long millis, long afterStamp, long lowestClockMillis, Predicate<Write> isRead) {}
 
     private static final long DOUBT_MICROS = 5_000_000;
 
@@ -72,8 +73,8 @@ final class Times {
         check(first == timestamp, "A Kafka record has two timestamps", write, first, timestamp);
     }
 
-    void onStart(long millis, long afterStamp, long lowestClockMillis) {
-        starts.add(new Start(millis, afterStamp, lowestClockMillis));
+    void onStart(long millis, long afterStamp, long lowestClockMillis, Predicate<Write> isRead) {
+        starts.add(new Start(millis, afterStamp, lowestClockMillis, isRead));
     }
 
     /**
@@ -106,7 +107,7 @@ final class Times {
                 write));
         for (Start start : starts) {
             shown.forEach((saving, millis) -> check(
-                    saving.stamp > start.afterStamp || millis < start.millis || millis > start.lowestClockMillis,
+                    saving.stamp > start.afterStamp || millis < start.millis || millis > start.lowestClockMillis || !start.isRead.test(saving.write),
                     "A start by time has passed over a change that is dated neither before it nor in the future",
                     start,
                     saving));

@@ -282,6 +282,11 @@ public final class Reading {
         verifyHandOffs(feed, end);
     }
 
+    /** Returns whether a write that has been shown belongs to what is read. */
+    public boolean covers(Write write, Feed feed) {
+        return ClientHistory.isIn(write, feed, view);
+    }
+
     /** Only a change of the view expires a cursor. Of a write that nobody has read, only the partition is known. */
     private boolean mayHaveExpired(Feed feed) {
         Position cursor = requireNonNullElse(reached, Position.START);
