@@ -102,7 +102,11 @@ final class SimHttpReader implements SimHttp.Listener {
                 "A start by time is at another time",
                 this,
                 position);
-        cluster.times.onStart(millis, position.stamp(), lowestClockMillis.getAsLong(), write -> reading.covers(write, cluster.feed(feed.id())));
+        cluster.times.onStart(
+                millis,
+                position.stamp(),
+                lowestClockMillis.getAsLong(),
+                write -> reading.covers(write, cluster.feed(feed.id())));
         if (!isExact || millis <= passedMillis.getAsLong()) {
             reading.startsInThePast(position, !isExact);
         } else {

@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import java.util.function.Predicate;
 import braid.model.Dates;
 import braid.model.Stamps;
 import braid.simulation.check.Write;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Checks the times that clients are shown: each change has one, and a start by time passes over none that is due. */
@@ -107,7 +107,10 @@ final class Times {
                 write));
         for (Start start : starts) {
             shown.forEach((saving, millis) -> check(
-                    saving.stamp > start.afterStamp || millis < start.millis || millis > start.lowestClockMillis || !start.isRead.test(saving.write),
+                    saving.stamp > start.afterStamp
+                            || millis < start.millis
+                            || millis > start.lowestClockMillis
+                            || !start.isRead.test(saving.write),
                     "A start by time has passed over a change that is dated neither before it nor in the future",
                     start,
                     saving));

@@ -229,10 +229,15 @@ final class OneTimeTest extends Story {
         world.await(operator.groups().checkpoints("search", "changes", Start.latest()));
         put(operator, SHARDS - 1);
         pass(10);
-        assertThat(world.await(operator.groups().show("search")).streams().get(0).lag().millis())
+        assertThat(world.await(operator.groups().show("search"))
+                        .streams()
+                        .get(0)
+                        .lag()
+                        .millis())
                 .isBetween(9_000L, 13_000L);
         assertThat(cluster.nodes)
-                .allSatisfy(node -> assertThat(node.node().context().catalog().dates().timeOf(saved.stamp()))
+                .allSatisfy(node -> assertThat(
+                                node.node().context().catalog().dates().timeOf(saved.stamp()))
                         .isEqualTo(wanted));
     }
 
