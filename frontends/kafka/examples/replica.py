@@ -209,7 +209,7 @@ def end_snapshot(prefix, start, scans, mark):
     own = tables_of(prefix)
     db.execute("delete from stopped")
     if not json.loads(mark)[1] or next(iter(json.loads(scans))) != prefix + ".braid.snapshot":
-        why = "A snapshot did not begin with braid.settle(), so it may lack commits. Use the manual's debezium.properties. Take a new snapshot."
+        why = "A snapshot did not begin with braid.settle(), so it may lack commits. Use the manual's copy.properties. Take a new snapshot."
         db.executemany("replace into faults values (?, ?, ?, null)", [(topic, why, start + 1) for topic in own])
         return
     last_lsn = Snapshot(own[0]).lsn

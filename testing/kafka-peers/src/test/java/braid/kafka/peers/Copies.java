@@ -1,5 +1,7 @@
 package braid.kafka.peers;
 
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,8 +10,8 @@ import java.util.List;
 
 /** Runs the manual's program that copies Debezium's topics, and reads its file. */
 abstract class Copies extends Peers {
-    static final String ORDERS = "shop.public.orders";
-    static final String HEARTBEATS = "__debezium-heartbeat.shop";
+    static final String ORDERS = "copy.public.orders";
+    static final String HEARTBEATS = "__debezium-heartbeat.copy";
     static final Path EXAMPLES = Path.of("../../frontends/kafka/examples").toAbsolutePath();
 
     private static final String PYTHON = "/usr/bin/python3";
@@ -25,6 +27,20 @@ abstract class Copies extends Peers {
                 file);
         command.command().addAll(List.of(topics));
         return start(command);
+    }
+
+    /** Puts back the disks that {@code restartNodes(nodes::copyDisk)} has copied. */
+    void restore() {
+        restartNodes(node -> {
+            nodes.restoreDisk(node);
+            nodes.nameRestore(node, "second");
+        });
+    }
+
+    void restartNodes(IntConsumer meanwhile) {
+        IntStream.range(0, nodes.size()).forEach(nodes::kill);
+        IntStream.range(0, nodes.size()).forEach(meanwhile.andThen(nodes::start));
+        nodes.awaitReady();
     }
 
     List<String> rowsInCopy() throws IOException {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The manual's copy, given made events in orders that a real Connect seldom brings about. */
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicaTest extends Copies {
-    private static final String NOTIFICATIONS = "shop.notifications";
+    private static final String NOTIFICATIONS = "copy.notifications";
 
     private KafkaProducer<String, String> connect;
     private int run;
@@ -57,7 +57,7 @@ class ReplicaTest extends Copies {
 
     @Test
     void afterTheRetentionOnlyACopyThatMissedNothingGoesOn() throws Exception {
-        createTopics(1, "shop.public.renamed");
+        createTopics(1, "copy.public.renamed");
         insert(1, 11);
         Program replica = copy(1);
         event("t", 0, 12);
@@ -66,7 +66,7 @@ class ReplicaTest extends Copies {
         replica.kill();
         expireEverything();
 
-        assertThat(errorOf(startReplicaIn("new.db", "shop.public.renamed")))
+        assertThat(errorOf(startReplicaIn("new.db", "copy.public.renamed")))
                 .contains("first records of " + NOTIFICATIONS);
         insert(2, 13);
         copy(2);
@@ -82,7 +82,9 @@ class ReplicaTest extends Copies {
         awaitIds(replica, 1, 2);
         replica.kill();
         insert(3, 13);
+        connect.close();
         restore();
+        connect = producer();
 
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("braid group resume");
         braid.await(braid.groups().resume("shop.db"));
@@ -93,25 +95,6 @@ class ReplicaTest extends Copies {
         emptySnapshot(20, "");
         insert(4, 21);
         copy(4);
-    }
-
-    @Test
-    void aNewCopyOfAQuietTableStopsAfterARestore() throws Exception {
-        insert(1, 11);
-        restartNodes(nodes::copyDisk);
-        insert(2, 12);
-        restore();
-        braid.await(braid.admin().acceptNewGroups());
-
-        Program replica = copy(1);
-        for (int beats = 0; beats < 12; beats++) { // It asks for its group's state every 10 s.
-            send(HEARTBEATS, "", "{}");
-            Thread.sleep(1_000);
-        }
-        expectToFail(() -> assertThat(replica.process().isAlive()).isFalse());
-
-        insert(3, 13);
-        assertThat(errorOf(replica)).contains("offsets jump");
     }
 
     @Test
@@ -186,21 +169,6 @@ class ReplicaTest extends Copies {
 
         insert(4, 14);
         assertThat(errorOf(startReplicaIn("shop.db", ORDERS))).contains("between its delete and its insert");
-    }
-
-    private void restore() {
-        connect.close();
-        restartNodes(node -> {
-            nodes.restoreDisk(node);
-            nodes.nameRestore(node, "second");
-        });
-        connect = producer();
-    }
-
-    private void restartNodes(IntConsumer meanwhile) {
-        IntStream.range(0, nodes.size()).forEach(nodes::kill);
-        IntStream.range(0, nodes.size()).forEach(meanwhile.andThen(nodes::start));
-        nodes.awaitReady();
     }
 
     private void awaitCommit(long offset) throws Exception {

@@ -1,0 +1,225 @@
+package braid.kafka.peers;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.Change;
+import braid.client.Reader;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.EOFException;
+import java.io.File;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.StreamCorruptedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** PostgreSQL, and stock Debezium under stock Kafka Connect, with the files that the manual shows. */
+abstract class Captures extends Copies {
+    static final String VISITS = "copy.public.visits";
+
+    static final Duration OFTEN = Duration.ofMillis(200);
+    static final Duration NEVER = Duration.ofDays(1);
+
+    /** 64 KB that do not compress, so PostgreSQL stores them outside their row. */
+    static final String LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 2000) n)";
+
+    final ObjectMapper json = new ObjectMapper();
+    final List<String> events = new ArrayList<>();
+    Postgres postgres;
+    Program connect;
+
+    @BeforeEach
+    void startPostgres() throws Exception {
+        postgres = new Postgres(folder);
+        postgres.executeFile(EXAMPLES.resolve("migrations.sql"));
+    }
+
+    @AfterEach
+    void stopPostgres() throws IOException {
+        postgres.close();
+    }
+
+    void awaitSnapshots(int count) throws Exception {
+        awaitTable("copy.notifications");
+        List<String> notices = new ArrayList<>();
+        try (var consumer = consumerOf(kafkaServers(), "copy.notifications")) {
+            await(count + " snapshots", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> notices.add(record.value()));
+                return notices.stream()
+                                .filter(notice -> notice.contains("\"type\":\"COMPLETED\""))
+                                .count()
+                        >= count;
+            });
+        }
+    }
+
+    String errorOfCopying(String table) throws Exception {
+        awaitTable("copy.public." + table);
+        Program replica = startReplicaIn(table + ".db", "copy.public." + table, "--allow=copy.public." + table + ".v");
+        await("the copy's error", () -> !replica.process().isAlive());
+        return replica.output();
+    }
+
+    Program takeANewSnapshot() throws Exception {
+        forgetTheSnapshot();
+        return startCopying();
+    }
+
+    void forgetTheSnapshot() throws Exception {
+        connect.kill();
+        Files.deleteIfExists(folder.resolve("connect.offsets"));
+        await(
+                "the slot's release",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
+        postgres.query("select pg_drop_replication_slot('copy')");
+    }
+
+    Program startReplica() throws IOException {
+        return startReplica(ORDERS);
+    }
+
+    Program startReplica(String... topics) throws IOException {
+        return startReplicaIn("shop.db", topics);
+    }
+
+    Program startCopying(String... options) throws Exception {
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable("copy.notifications");
+        Program replica = startReplica(
+                Stream.concat(Stream.of(ORDERS), Stream.of(options)).toArray(String[]::new));
+        awaitEqualRows(replica);
+        return replica;
+    }
+
+    /** Starts the copy's connector. */
+    void startConnect(Duration storeEvery, String... settings) throws IOException {
+        startWorker(
+                storeEvery,
+                connector("copy.properties", "signal.data.collection=public.signals", String.join("\n", settings)));
+    }
+
+    String connector(String example, String... settings) throws IOException {
+        return configure(example, "database.port=" + postgres.port, String.join("\n", settings))
+                .toString();
+    }
+
+    void startWorker(Duration storeEvery, String... connectors) throws IOException {
+        Path worker = configure(
+                "worker.properties",
+                "bootstrap.servers=" + kafkaServers(),
+                "listeners=http://127.0.0.1:" + freePort(),
+                "plugin.discovery=service_load",
+                "offset.flush.interval.ms=" + storeEvery.toMillis());
+        String classPath = System.getProperty("java.class.path");
+        String transform = EXAMPLES.resolve("WholeChanges.java").toString();
+        String classes = folder.resolve("transform").toString();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-proc:none", "-cp", classPath, "-d", classes, transform))
+                .isZero();
+        ProcessBuilder command = javaWith(
+                classPath + File.pathSeparator + classes,
+                "org.apache.kafka.connect.cli.ConnectStandalone",
+                worker.toString());
+        command.command().addAll(List.of(connectors));
+        connect = start(command);
+    }
+
+    /** A last transform that fails puts a stop where an orderly one may fall by chance. */
+    static String stopAtATombstone(String transforms) {
+        return """
+                transforms=%s,stop
+                transforms.stop.type=org.apache.kafka.connect.transforms.ExtractField$Key
+                transforms.stop.field=absent
+                transforms.stop.predicate=tombstone
+                predicates=tombstone
+                predicates.tombstone.type=org.apache.kafka.connect.transforms.predicates.RecordIsTombstone""".formatted(transforms);
+    }
+
+    /** Copies an example, and adds lines that take the place of its own. */
+    private Path configure(String name, String... lines) throws IOException {
+        return Files.writeString(
+                folder.resolve(name), Files.readString(EXAMPLES.resolve(name)) + String.join("\n", lines));
+    }
+
+    void awaitTable(String name) throws Exception {
+        await(name, () -> {
+            connect.requireUp();
+            return braid.await(braid.admin().list()).stream()
+                    .anyMatch(feed -> feed.name().equals(name));
+        });
+    }
+
+    /** Connect rewrites its file of positions in place, and takes one that a kill has cut short for none. */
+    void killConnectWithItsPosition() throws Exception {
+        Path file = folder.resolve("connect.offsets");
+        Path copy = folder.resolve("whole.offsets");
+        await("a whole file of positions", () -> isWhole(Files.write(copy, Files.readAllBytes(file))));
+        connect.kill();
+        if (!isWhole(file)) {
+            Files.move(copy, file, REPLACE_EXISTING);
+        }
+    }
+
+    private static boolean isWhole(Path positions) throws Exception {
+        try (var bytes = Files.newInputStream(positions)) {
+            return new ObjectInputStream(bytes).readObject() != null;
+        } catch (EOFException | StreamCorruptedException cutShort) {
+            return false;
+        }
+    }
+
+    void awaitEqualRows(Program replica) throws Exception {
+        awaitRows(replica, "select row_to_json(orders) from orders order by id");
+    }
+
+    void awaitRows(Program replica, String query) throws Exception {
+        List<JsonNode> source = parse(postgres.query(query));
+        await("a copy that equals the source", () -> {
+            connect.requireUp();
+            replica.requireUp();
+            return parse(rowsInCopy()).equals(source);
+        });
+    }
+
+    private List<JsonNode> parse(List<String> texts) throws IOException {
+        List<JsonNode> parsed = new ArrayList<>();
+        for (String text : texts) {
+            parsed.add(json.readTree(text));
+        }
+        return parsed;
+    }
+
+    void readUntil(Reader feed, String... wanted) throws Exception {
+        await(List.of(wanted).toString(), () -> {
+            connect.requireUp();
+            for (Batch batch = feed.poll(); batch != null; batch = feed.poll()) {
+                for (Change change : batch) {
+                    events.add(json.readTree(change.keyText()).get("id") + " " + describe(change));
+                }
+            }
+            return events.containsAll(List.of(wanted));
+        });
+    }
+
+    private String describe(Change change) throws IOException {
+        if (change.value() == null) {
+            return "deleted";
+        }
+        JsonNode event = json.readTree(change.valueText());
+        return (event.get("op").asText() + " "
+                        + event.path("after").path("state").asText())
+                .strip();
+    }
+}
