@@ -1,12 +1,12 @@
 package braid.kafka.peers;
 
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Runs the manual's program that copies Debezium's topics, and reads its file. */
 abstract class Copies extends Peers {
