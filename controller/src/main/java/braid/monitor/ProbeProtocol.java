@@ -29,6 +29,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param feeds by stream, over the same
      * @param droppedProducers whether it has hung up on a Kafka producer with acks=0 in the last hour
      * @param rolledBack whether a cursor has shown it a rollback in the last hour, which is still not on record
+     * @param waitingProducers whether one of its intakes has had no room for a new Kafka producer in the last minute
      */
     @Tag(265)
     record Seen(
@@ -45,7 +46,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Tally> feeds,
             List<Use> heaviest,
             boolean droppedProducers,
-            boolean rolledBack)
+            boolean rolledBack,
+            boolean waitingProducers)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a change may be trimmed from it. */

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.json.FeedView;
-import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Words;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -38,7 +37,7 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand {
     private static String text(List<FeedView> feeds) {
         return Output.table(
-                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST"),
+                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST", "KAFKA TOPIC"),
                 feeds.stream()
                         .map(feed -> List.of(
                                 feed.name(),
@@ -46,7 +45,8 @@ final class FeedCommand {
                                 feed.prefixes().isEmpty() ? "-" : String.join(" ", feed.prefixes()),
                                 feed.streams(),
                                 feed.layout(),
-                                feed.earliest()))
+                                feed.earliest(),
+                                feed.kafkaTopic() ? "yes" : "no"))
                         .toList());
     }
 
@@ -64,6 +64,23 @@ final class FeedCommand {
                 throw BraidCommand.invalid("A feed has at least one stream.");
             }
             return given == null ? Admin.DEFAULT_STREAMS : given;
+        }
+    }
+
+    /** The option without which a table or feed has no Kafka topic if that would not join with others. */
+    static final class Unaligned {
+        @Option(
+                names = "--unaligned",
+                description =
+                        "Give it a Kafka topic even if a key's partition there differs from that in other topics of its size.")
+        boolean given;
+
+        static String noteOn(Feed made) {
+            return made.isWithheld() ? "\n" + made.whyNoTopic() : "";
+        }
+
+        Admin adminOf(BraidClient client) {
+            return given ? client.admin().unaligned() : client.admin();
         }
     }
 
@@ -90,13 +107,17 @@ final class FeedCommand {
         @Mixin
         Streams streams = new Streams();
 
+        @Mixin
+        Unaligned unaligned = new Unaligned();
+
         @Override
         void run(BraidClient client) {
             List<String> names = tables.stream().map(String::strip).toList();
-            Feed feed = client.await(client.admin().createFeed(name, names, prefixes, streams.count()));
+            Feed feed = client.await(unaligned.adminOf(client).createFeed(name, names, prefixes, streams.count()));
             output().print(
                             FeedView.of(feed),
-                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + ".");
+                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + "."
+                                    + Unaligned.noteOn(feed));
         }
     }
 
@@ -144,7 +165,7 @@ final class FeedCommand {
     @Command(
             name = "set",
             description =
-                    "Say what a Kafka consumer that starts at the earliest offset is owed. If that is gone, it gets an error.",
+                    "Say what a Kafka consumer that starts at the earliest offset is owed, or give a feed its withheld topic.",
             footer = "  braid feed set orders --earliest whole")
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "FEED", description = "A feed or a table.")
@@ -152,15 +173,18 @@ final class FeedCommand {
 
         @Option(
                 names = "--earliest",
-                required = true,
                 paramLabel = "OWED",
                 description =
                         "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
-        String earliest = "";
+        @Nullable
+        String earliest;
+
+        @Mixin
+        Unaligned unaligned = new Unaligned();
 
         @Override
         void run(BraidClient client) {
-            FeedView feed = FeedView.of(client.await(client.admin().setEarliest(name, Earliest.parse(earliest))));
+            FeedView feed = client.await(FeedView.set(client.admin(), name, earliest, unaligned.given));
             output().print(feed, text(List.of(feed)));
         }
     }
