@@ -15,9 +15,9 @@ import braid.json.SeekView;
 import braid.json.StatusView;
 import braid.json.TableView;
 import braid.model.BraidException;
-import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.ReadProtocol.Describe;
@@ -35,6 +35,7 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables", AdminRoutes::listTables);
         routes.add(POST, "/v1/tables", AdminRoutes::createTable);
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
+        routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -65,12 +66,28 @@ final class AdminRoutes {
     }
 
     private static void createTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
+        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams", "partitioner", "unaligned");
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
+        Partitioner partitioner =
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
+        CompletableFuture<Feed> table = TableView.create(
+                creator(exchange, body),
+                body.text("name"),
+                body.number("partitions"),
+                partitionBy,
+                streams(body),
+                partitioner);
+        exchange.reply(CREATED, table.thenApply(TableView::of));
+    }
+
+    private static Admin creator(Exchange exchange, Body body) {
+        return body.flag("unaligned") ? admin(exchange).unaligned() : admin(exchange);
+    }
+
+    private static void setTable(Exchange exchange) throws IOException {
+        Partitioner partitioner = Partitioner.parse(new Body(exchange, "partitioner").text("partitioner"));
         exchange.reply(
-                CREATED,
-                TableView.create(
-                        admin(exchange), body.text("name"), body.number("partitions"), partitionBy, streams(body)));
+                OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
     }
 
     private static void showTable(Exchange exchange) {
@@ -104,8 +121,8 @@ final class AdminRoutes {
     }
 
     private static void createFeed(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "tables", "prefixes", "streams");
-        CompletableFuture<Feed> feed = admin(exchange)
+        Body body = new Body(exchange, "name", "tables", "prefixes", "streams", "unaligned");
+        CompletableFuture<Feed> feed = creator(exchange, body)
                 .createFeed(body.text("name"), body.texts("tables"), body.texts("prefixes"), streams(body));
         exchange.reply(CREATED, feed.thenApply(FeedView::of));
     }
@@ -120,9 +137,14 @@ final class AdminRoutes {
     }
 
     private static void setFeed(Exchange exchange) throws IOException {
-        Earliest earliest = Earliest.parse(new Body(exchange, "earliest").text("earliest"));
+        Body body = new Body(exchange, "earliest", "unaligned");
         exchange.reply(
-                OK, admin(exchange).setEarliest(exchange.name(), earliest).thenApply(FeedView::of));
+                OK,
+                FeedView.set(
+                        admin(exchange),
+                        exchange.name(),
+                        body.optionalText("earliest").orElse(null),
+                        body.flag("unaligned")));
     }
 
     private static void move(Exchange exchange) throws IOException {

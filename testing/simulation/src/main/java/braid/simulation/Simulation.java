@@ -6,6 +6,7 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Earliest;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.model.Table;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
@@ -76,7 +77,8 @@ public final class Simulation {
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/", 3),
-                cluster.remember(world.await(cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5))))
+                cluster.remember(world.await(
+                                cluster.operator.admin().createPinnedTable("events", pick(1, 2, 5), Partitioner.ANY)))
                         .tables()
                         .get(0));
         Feed changes =
