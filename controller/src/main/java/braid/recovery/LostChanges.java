@@ -4,6 +4,7 @@ import braid.model.ChangeFormat;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
+import braid.raft.Eras;
 import braid.wire.ByteReader;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +25,12 @@ public interface LostChanges {
      * @param records for the catalog, a line for each table, feed, token, revocation and setting that the cluster lacks
      */
     record Contents(
-            int shard, long lastTerm, long lastIndex, int lastRecovery, List<TablePart> tables, List<String> records) {}
+            int shard, long lastTerm, long lastIndex, int lastRecovery, List<TablePart> tables, List<String> records) {
+        /** Returns the era in which the log ended. Each recovery ends one, and loses other changes. */
+        public long era() {
+            return Eras.of(lastTerm);
+        }
+    }
 
     /** A table's changes after a stamp, through which the cluster is proven to have them. */
     record TablePart(int id, String name, long keptThrough) {}

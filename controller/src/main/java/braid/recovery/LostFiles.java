@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class LostFiles {
     public static final String PREFIX = SoleCopies.LOST;
 
+    /** Files whose names begin so are listed too, but are plain copies of a damaged journal. */
+    public static final String JOURNAL_COPY = SoleCopies.JOURNAL_COPY;
+
     private static final Logger LOG = LoggerFactory.getLogger(LostFiles.class);
     private static final long LOOK_MICROS = 1_000_000;
 

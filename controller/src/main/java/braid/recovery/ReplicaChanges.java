@@ -9,6 +9,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.raft.LogPosition;
+import braid.replication.StoredLog;
 import braid.shard.StoredShard;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,6 +50,16 @@ public record ReplicaChanges(StoredShard replica, Contents contents) implements 
                 .filter(replica -> replica.log().shard() != Catalog.SHARD)
                 .forEach(replica -> all.add(ofShard(replica, names)));
         return all;
+    }
+
+    /** Throws if damage to a folder's journal hides changes from {@link #allOn}. Blocks. */
+    public static void requireWholeJournal(Disk disk) throws IOException {
+        if (StoredLog.areCutShort(disk)) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The folder's journal is damaged, or a power cut has torn its last write. What follows that place was left out."
+                            + " Salvage the same shards from another node's folder, if there is one.");
+        }
     }
 
     static ReplicaChanges ofShard(StoredShard replica, TableNames names) {

@@ -293,11 +293,11 @@ class LostFilesTest {
         writeWithoutNodeZero("Qz7#kW2$", "hidden");
         SimDisk disk = cluster.host(1).disk();
         cluster.host(1).restart();
-        assertThat(StoredLog.areCutShort(disk)).isFalse();
+        ReplicaChanges.requireWholeJournal(disk);
 
         disk.flipBit("journal-0", new String(cluster.readFile(1, "journal-0").copy(), ISO_8859_1).indexOf("Qz7#kW2$"));
 
-        assertThat(StoredLog.areCutShort(disk)).isTrue();
+        assertThatThrownBy(() -> ReplicaChanges.requireWholeJournal(disk)).hasMessageContaining("damaged");
     }
 
     @Test

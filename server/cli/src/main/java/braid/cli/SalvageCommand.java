@@ -8,14 +8,11 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.Position;
-import braid.raft.Eras;
 import braid.recovery.LostChanges;
 import braid.recovery.LostChanges.Contents;
 import braid.recovery.LostFile;
 import braid.recovery.LostFiles;
 import braid.recovery.ReplicaChanges;
-import braid.replication.StoredLog;
-import braid.shard.SoleCopies;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -88,12 +85,7 @@ final class SalvageCommand extends BraidCommand {
     private void showReplicas(Path folder) throws IOException {
         try (FileDisk disk = new FileDisk(folder)) {
             show(ReplicaChanges.allOn(disk));
-            if (StoredLog.areCutShort(disk)) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        "The folder's journal is damaged, or a power cut has torn its last write. What follows that place was left out."
-                                + " Salvage the same shards from another node's folder, if there is one.");
-            }
+            ReplicaChanges.requireWholeJournal(disk);
         }
     }
 
@@ -122,7 +114,7 @@ final class SalvageCommand extends BraidCommand {
                         file + " is no lost file and no data folder, or this user cannot read it.");
             }
             String name = file.getFileName().toString();
-            if (name.startsWith(SoleCopies.JOURNAL_COPY)) {
+            if (name.startsWith(LostFiles.JOURNAL_COPY)) {
                 terminal().err().println("Left out " + name + ", which is a plain copy of a damaged journal.");
             } else {
                 Disk folder = FileDisk.readOnly(
@@ -167,7 +159,7 @@ final class SalvageCommand extends BraidCommand {
         for (LostChanges source : sources) {
             Contents of = source.contents();
             String file = source instanceof LostFile lost ? lost.name() : null;
-            long era = Eras.of(of.lastTerm());
+            long era = of.era();
             Map<String, Long> counts = source.count();
             if (!counts.isEmpty()) {
                 summary.changes.add(new Counted(file, of.shard(), era, of.lastTerm(), of.lastIndex(), counts));
