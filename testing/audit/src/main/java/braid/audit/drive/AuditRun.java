@@ -58,17 +58,7 @@ final class AuditRun {
     void define() throws IOException, InterruptedException {
         List<String> tables = List.of(scene.tables.get(0), scene.tables.get(1), scene.feed + "-idle");
         http.post("/v1/tables", Map.of("name", tables.get(0), "partitions", Scene.PARTITIONS));
-        http.post(
-                "/v1/tables",
-                Map.of(
-                        "name",
-                        tables.get(1),
-                        "partitions",
-                        Scene.PARTITIONS,
-                        "partition_by",
-                        "prefix:" + Scene.DELIMITER,
-                        "unaligned",
-                        true));
+        createWithTopic("/v1/tables", Map.of("name", tables.get(1), "partitions", Scene.PARTITIONS, "partition_by", "prefix:" + Scene.DELIMITER));
         http.post("/v1/tables", Map.of("name", tables.get(2), "partitions", IDLE_PARTITIONS));
         http.post(
                 "/v1/feeds",
@@ -81,11 +71,16 @@ final class AuditRun {
                         NativeClients.PREFIXES,
                         "streams",
                         2));
-        http.post(
-                "/v1/feeds",
-                Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS, "unaligned", true));
+        createWithTopic("/v1/feeds", Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS));
         kafka.warmUp();
         scene.step("writing to " + scene.feed + " on " + scene.nodes.size() + " nodes");
+    }
+
+    /** No client here joins topics. The last release, which the upgrade begins with, withholds none. */
+    private void createWithTopic(String path, Map<String, ?> body) throws IOException, InterruptedException {
+        if (!http.post(path, body).path("kafka_topic").asBoolean(true)) {
+            http.post("/v1/feeds/" + body.get("name") + "/set", Map.of("unaligned", true));
+        }
     }
 
     void resize(int streams) throws IOException, InterruptedException {

@@ -53,7 +53,7 @@ final class KafkaClients {
                     try {
                         send(producer, write);
                     } catch (KafkaException fatal) {
-                        scene.failed(write.id(), fatal.toString());
+                        scene.failed(write.id(), fatal + " " + fatal.getCause());
                         return;
                     }
                 }

@@ -30,7 +30,7 @@ final class Librdkafka {
         this.scene = scene;
     }
 
-    /** Writes as one idempotent producer, until that meets a fatal error. */
+    /** Writes as one idempotent producer, until a write fails. After a loss, all its later ones would too. */
     void write(String name, Random random) throws IOException {
         Map<String, Object> settings = settings(name);
         settings.putAll(Map.of(
@@ -63,6 +63,7 @@ final class Librdkafka {
                 int id = report.get("id").asInt();
                 if (report.hasNonNull("error")) {
                     scene.failed(id, report.get("error").asText());
+                    fatal.set(true);
                 } else {
                     scene.acknowledged(id, Event.UNKNOWN, Event.UNKNOWN);
                 }

@@ -218,7 +218,7 @@ record LossScenarios(Scene scene, LocalCluster cluster, ProcessFaults faults, Ra
 
     private void end(boolean restore, long complete, long from, long until, long commanded, long done) {
         scene.step("healthy again");
-        // A writer learns of the loss when it next writes to each shard, and a Kafka producer over several batches.
+        // A writer learns of the loss when it next writes to each shard.
         Scene.await(FAILING, () -> {
             int failures = scene.failures.get();
             Scene.sleep(GAP_MILLIS);
