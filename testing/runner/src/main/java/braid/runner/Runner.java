@@ -26,7 +26,9 @@ import picocli.CommandLine.Spec;
 public final class Runner implements Callable<Integer> {
     private static final String SECONDS = "testing/runner/seconds.txt";
     private static final String RESULTS = "target/tests";
-    private static final long SECONDS_IF_UNLISTED = 5;
+    /** A class that is not listed is new, and may be a long one. */
+    private static final long SECONDS_IF_UNLISTED = 60;
+
     private static final int PAUSE_MILLIS = 100;
 
     @Spec
@@ -73,7 +75,6 @@ public final class Runner implements Callable<Integer> {
         Files.write(
                 root.resolve(RESULTS).resolve("seconds.txt"),
                 report.seconds().entrySet().stream()
-                        .filter(each -> each.getValue() > 2 * SECONDS_IF_UNLISTED)
                         .map(each -> each.getKey() + " " + each.getValue())
                         .toList());
         return report.finish() ? 0 : 1;
