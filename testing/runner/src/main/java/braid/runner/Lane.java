@@ -61,7 +61,7 @@ final class Lane {
 
     /** A class that starts processes gets a JVM of its own. Others share theirs, since a warm JVM is several times as fast. */
     void startJvm() throws IOException {
-        List<String> command = new ArrayList<>(List.of(JAVA));
+        List<String> command = new ArrayList<>(suite.isSimulated() ? List.of("nice", JAVA) : List.of(JAVA));
         command.addAll(jvmOptions);
         if (!suite.startsProcesses()) {
             command.add("-XX:+UseSerialGC");

@@ -34,6 +34,11 @@ record Suite(Path folder, String classPath, List<String> classes) {
         return classPath.contains("braid-failures-");
     }
 
+    /** Returns whether its tests run in simulated time, so that waiting for a core changes nothing in them. */
+    boolean isSimulated() {
+        return !startsProcesses() && classPath.contains("braid-testing-");
+    }
+
     /** Returns how many cores are set aside for each of its JVMs. */
     int cores() {
         return startsProcesses() ? CORES_WITH_PROCESSES : 1;
