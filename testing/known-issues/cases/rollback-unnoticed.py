@@ -1,6 +1,7 @@
 """All data folders go back with their inodes, as in a rollback of whole disks. A consumer resumes at an offset of the lost history.
 
 Control: the operator names the restore."""
+from datetime import datetime, timezone
 from rig import *
 from rig import kafka
 
@@ -11,6 +12,7 @@ for n in range(c.size):  # The originals are set aside, and the nodes run on in 
     sh('mv', c.data(n), f'snapshot{n}')
     sh('cp', '-a', '--sparse=always', f'snapshot{n}', c.data(n))
     sh(BRAID, 'node', 'accept-move', c.data(n))
+taken = datetime.now(timezone.utc).isoformat()
 c.up()
 c.put('orders', keys('lost', 20))
 c.stop()
@@ -18,7 +20,7 @@ for n in range(c.size):
     c.wipe(n)
     sh('mv', f'snapshot{n}', c.data(n))
     if CONTROL:
-        sh(BRAID, 'node', 'restore', c.data(n), '--history', 'second')
+        sh(BRAID, 'node', 'restore', c.data(n), '--history', 'second', '--taken', taken)
 c.up()
 c.put('orders', keys('new', 50))
 got, error = kafka.fetch(c, 'orders', 30)

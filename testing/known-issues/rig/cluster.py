@@ -1,5 +1,6 @@
 """Real nodes, reached by the command line and by HTTP."""
 import base64, glob, json, os, re, shutil, signal, socket, ssl, subprocess
+from datetime import datetime, timezone
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 
 from .base import *
@@ -105,6 +106,7 @@ class Cluster:
         self.stop(how=how)
         for n in range(self.size):
             sh('cp', '-a', '--sparse=always', self.data(n), f'backup{n}')
+        self.taken = datetime.now(timezone.utc).isoformat()
         self.up()
 
     def restore(self, start=True):
@@ -113,7 +115,7 @@ class Cluster:
         for n in range(self.size):
             self.wipe(n)
             sh('cp', '-a', '--sparse=always', f'backup{n}', self.data(n))
-            sh(BRAID, 'node', 'restore', self.data(n), '--history', history)
+            sh(BRAID, 'node', 'restore', self.data(n), '--history', history, '--taken', self.taken)
         if start:
             self.up()
 

@@ -4,6 +4,7 @@ import braid.history.Manifest;
 import braid.history.StoredHistory;
 import braid.host.Disk;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -17,11 +18,13 @@ import braid.replication.StoredLog;
 import braid.shard.Registers.Register;
 import braid.wire.Records;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica in the folder of a stopped node, with its whole log applied: any entry may have been acknowledged. Reading it changes
@@ -33,6 +36,8 @@ public final class StoredShard {
     private final LiveLogs unsealed;
     private final Registers registers;
     private final StepFunction termIds;
+    private final long lastStamp;
+    private @Nullable Dates dates;
 
     private StoredShard(Disk disk, StoredLog log) {
         Checkpoint checkpoint = log.checkpoint();
@@ -43,7 +48,9 @@ public final class StoredShard {
         this.unsealed = new LiveLogs(manifest.lastPositions(), new Visits());
         this.registers = new Registers(saved == null ? List.of() : saved.registers());
         ProducerStates sessions = new ProducerStates(saved == null ? ProducerStates.Saved.NONE : saved.sessions());
-        this.termIds = new LogMarks(saved == null ? null : saved.marks()).epochs;
+        LogMarks marks = new LogMarks(saved == null ? null : saved.marks());
+        this.termIds = marks.epochs;
+        this.dates = marks.dates();
         long last = checkpoint == null ? Stamps.NONE : checkpoint.stamp();
         for (Entry entry : log.entries()) {
             if (entry.termStart() != null) {
@@ -57,10 +64,13 @@ public final class StoredShard {
                 new Sequencer().apply(entry.stamp(), append.batches(), sessions, unsealed::append);
             } else if (command instanceof Command.Update update && registers.refusalOf(update) == null) {
                 registers.apply(entry.stamp(), update.puts());
+            } else if (command instanceof Command.Redate redate) {
+                dates = redate.dates();
             } else if (entry.termStart() != null) {
                 sessions.forgetByCountOnly();
             }
         }
+        this.lastStamp = last;
     }
 
     /** Returns a folder's replicas, the catalog's first. */
@@ -77,6 +87,11 @@ public final class StoredShard {
     /** Returns the id of the term in which a stamp was logged. */
     public int termIdAt(long stamp) {
         return (int) termIds.at(stamp).value();
+    }
+
+    /** Returns the time of the log's last entry. A log of a release up to 0.6.1 goes by its catalog's dates and epoch. */
+    Instant lastWrite(Dates inherited, long catalogEpoch) {
+        return (dates != null ? dates : DateNote.datesIn(registers, inherited, catalogEpoch)).timeOf(lastStamp);
     }
 
     public List<Register> registers() {

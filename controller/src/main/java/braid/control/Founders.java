@@ -43,7 +43,7 @@ final class Founders {
             " Before you give this folder up, get the changes that only it may have with 'braid node salvage FOLDER --table NAME --all'.";
 
     private static final String LATE_BACKUP =
-            " If it is of the same backup and has only missed the announcement, run 'braid node restore FOLDER --history %s' instead.";
+            " If it is of the same backup and has only missed the announcement, run 'braid node restore FOLDER --history %s --taken TIME' instead.";
 
     private static final long RETRY_MICROS = 250_000;
 

@@ -1,8 +1,11 @@
 package braid.cli;
 
 import braid.server.RestoredFolder;
+import braid.server.Times;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -13,10 +16,10 @@ import picocli.CommandLine.Parameters;
             "Before a node starts from a backup or a rolled-back disk, name the history that begins there.",
             "Run it as the node's user on every restored folder, and on no other. Nodes of different histories refuse each other."
         },
-        footer = "  braid node restore /var/lib/braid --history 2027-01-08T14:30")
+        footer = "  braid node restore /var/lib/braid --history after-the-outage --taken 2027-01-08T02:15:00Z")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class RestoreCommand extends BraidCommand {
-    record Report(String folder, String history) {}
+    record Report(String folder, String history, @Nullable String lastWritten) {}
 
     @Parameters(paramLabel = "FOLDER", description = "The data folder, with the backup in place.")
     Path folder;
@@ -29,6 +32,13 @@ final class RestoreCommand extends BraidCommand {
     String history;
 
     @Option(
+            names = "--taken",
+            paramLabel = "TIME",
+            required = true,
+            description = "When the backup was finished, as a time with a zone or an age. A folder that was written later is refused.")
+    String taken;
+
+    @Option(
             names = "--keep-newer",
             description =
                     "Go on with the newest changes if the folders are not of one moment. Default: the node stops.")
@@ -36,11 +46,14 @@ final class RestoreCommand extends BraidCommand {
 
     @Override
     public Integer call() throws IOException {
-        RestoredFolder.name(folder, history, keepNewer);
+        Instant finished = Times.moment(taken, time -> time, Instant.now()::minus);
+        String written = RestoredFolder.name(folder, history, finished, keepNewer)
+                .map(Instant::toString)
+                .orElse(null);
         output().print(
-                        new Report(folder.toString(), history),
-                        "A start from %s will begin history '%s'. Give every restored folder that name."
-                                .formatted(folder, history));
+                        new Report(folder.toString(), history, written),
+                        "A start from %s will begin history '%s'.%s Give every restored folder that name."
+                                .formatted(folder, history, written == null ? "" : " It was last written at " + written + "."));
         return 0;
     }
 }

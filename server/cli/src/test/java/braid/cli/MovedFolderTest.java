@@ -10,6 +10,7 @@ import braid.protocol.ReadProtocol.Describe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +38,7 @@ final class MovedFolderTest {
             assertHeldAndRelease(cluster);
             assertThat(restoresAfterAStart(cluster)).isOne();
 
-            shell.run("node", "restore", data, "--history", "second").succeeded();
+            restore(data, "second").succeeded();
             shell.run("node", "accept-move", data).failedWith(ErrorCode.CONFLICT, "restored");
             assertThat(restoresAfterAStart(cluster)).isEqualTo(2);
         }
@@ -48,17 +49,40 @@ final class MovedFolderTest {
         try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
             new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
             Path data = cluster.dataDir(0);
-            shell.run("node", "restore", data, "--history", "second").failedWith(ErrorCode.FOLDER_IN_USE);
+            restore(data, "second").failedWith(ErrorCode.FOLDER_IN_USE);
             cluster.kill(0);
-            shell.run("node", "restore", data, "--history", "").failedWith(ErrorCode.INVALID_ARGUMENT);
-            shell.run("node", "restore", data, "--history", "x".repeat(65)).failedWith(ErrorCode.INVALID_ARGUMENT);
+            restore(data, "").failedWith(ErrorCode.INVALID_ARGUMENT);
+            restore(data, "x".repeat(65)).failedWith(ErrorCode.INVALID_ARGUMENT);
 
-            shell.run("node", "restore", data, "--history", "mistyped").succeeded();
-            shell.run("node", "restore", data, "--history", "x".repeat(64)).succeeded();
+            restore(data, "mistyped").succeeded();
+            restore(data, "x".repeat(64)).succeeded();
             assertThat(restoresAfterAStart(cluster)).isOne();
             assertThat(restoresAfterAStart(cluster)).isOne();
 
-            shell.run("node", "restore", data, "--history", "x".repeat(64)).failedWith(ErrorCode.CONFLICT, "new name");
+            restore(data, "x".repeat(64)).failedWith(ErrorCode.CONFLICT, "new name");
+        }
+    }
+
+    @Test
+    void aFolderThatWasWrittenAfterTheBackupGetsNoName(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            Path data = cluster.dataDir(0);
+            cluster.kill(0);
+            cluster.copyDisk(0);
+            Instant taken = Instant.now();
+            assertThat(restoresAfterAStart(cluster)).isZero();
+
+            shell.run("node", "restore", data, "--history", "second", "--taken", taken)
+                    .failedWith(ErrorCode.CONFLICT, "last written at");
+            assertThat(restoresAfterAStart(cluster)).isZero();
+
+            cluster.restoreDisk(0);
+            shell.run("node", "restore", data, "--history", "second", "--taken", "2027-01-08 02:15")
+                    .failedWith(ErrorCode.INVALID_ARGUMENT, "zone");
+            assertThat(shell.run("node", "restore", data, "--history", "second", "--taken", taken).succeeded())
+                    .contains("last written at");
+            assertThat(restoresAfterAStart(cluster)).isOne();
         }
     }
 
@@ -79,8 +103,12 @@ final class MovedFolderTest {
         shell.run("node", "accept-move", folder).failedWith(ErrorCode.NOT_FOUND, "data folder");
         shell.run("node", "accept-move", folder.resolve("missing")).failedWith(ErrorCode.NOT_FOUND, "data folder");
 
-        shell.run("node", "restore", folder, "--history", "second").failedWith(ErrorCode.NOT_FOUND, "data folder");
+        restore(folder, "second").failedWith(ErrorCode.NOT_FOUND, "data folder");
         assertThat(folder).isEmptyDirectory();
+    }
+
+    private Shell.Result restore(Path folder, String history) {
+        return shell.run("node", "restore", folder, "--history", history, "--taken", "0s");
     }
 
     private static void assertHeldAndRelease(LocalCluster cluster) {

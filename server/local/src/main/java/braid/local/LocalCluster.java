@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -217,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Names the history that a stopped node's restored data begins, as {@code braid node restore} does. */
     public void nameRestore(int node, String history) {
         try {
-            RestoredFolder.name(dataDir(node), history, false);
+            RestoredFolder.name(dataDir(node), history, Instant.now(), false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,15 +4,19 @@ import braid.host.real.FileDisk;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.shard.Anchor;
+import braid.shard.BackupCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
 
 /** Takes an operator's word that a stopped node's data folder is a backup, and the name of the history that it begins. */
 public final class RestoredFolder {
     private RestoredFolder() {}
 
-    public static void name(Path folder, String history, boolean keepsNewer) throws IOException {
+    /** Returns when the folder was last written, which must not be after the backup was {@code taken}. */
+    public static Optional<Instant> name(Path folder, String history, Instant taken, boolean keepsNewer) throws IOException {
         if (!Files.exists(folder.resolve("catalog")) && !Files.exists(folder.resolve(Anchor.FILE))) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
@@ -20,7 +24,9 @@ public final class RestoredFolder {
                             .formatted(folder));
         }
         try (FileDisk disk = new FileDisk(folder)) {
+            Optional<Instant> written = BackupCheck.requireTakenBy(disk, taken);
             Anchor.nameRestore(disk, history, keepsNewer);
+            return written;
         }
     }
 }

@@ -2,17 +2,23 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
+import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
+import braid.model.BraidException;
+import braid.shard.BackupCheck;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,17 +30,20 @@ import java.util.random.RandomGenerator;
  * A run in which a cluster grows from one node, or back from a forced recovery. Then all nodes lose power, and one returns
  * first, on its disk from any earlier moment.
  *
- * <p>While it is alone it acknowledges nothing. No node stops, and no write that was acknowledged since then is lost.
+ * <p>While it is alone it acknowledges nothing. No node stops, and no write that was acknowledged since then is lost. The
+ * time of that disk also tells it from the latest one, as {@code braid node restore} needs.
  */
 final class OldDisks {
     private static final String TABLE = "orders";
+
+    private record Snapshot(SimDisk.Image image, Instant taken) {}
 
     private final World world;
     private final RandomGenerator random;
     private final Consumer<String> log;
     private final SimCluster cluster;
     private final SimNode returning;
-    private final List<SimDisk.Image> images = new ArrayList<>();
+    private final List<Snapshot> snapshots = new ArrayList<>();
     private final Set<String> acknowledged = new TreeSet<>();
     private int writes;
 
@@ -68,9 +77,14 @@ final class OldDisks {
         }
         awaitHealth();
         write();
+        boolean holdsAShard = returning.node().shards().all().stream().anyMatch(shard -> shard.id() != Catalog.SHARD);
 
         cluster.nodes.forEach(node -> node.host.crash());
-        returning.host.disk().restore(cluster.pick(images));
+        Snapshot old = cluster.pick(snapshots);
+        SimDisk.Image latest = returning.host.disk().copy();
+        check(passesForABackup(old.image, old.taken), "A snapshot was refused as newer than it is", old.taken);
+        check(!holdsAShard || !passesForABackup(latest, old.taken), "A newer folder has passed for a snapshot", old.taken);
+        returning.host.disk().restore(old.image);
         returning.restart();
         int before = acknowledged.size();
         write();
@@ -90,17 +104,17 @@ final class OldDisks {
 
     /** The operator lists more founders only if the cluster does not grow without them. */
     private void grow() {
-        takeImagesWithin(1_000_000);
+        takeSnapshotsWithin(1_000_000);
         write();
         cluster.addNode();
         cluster.addNode();
-        takeImagesWithin(4_000_000);
+        takeSnapshotsWithin(4_000_000);
         world.runFor(15_000_000);
         if (cluster.votersOf(0).size() == 1) {
             log.accept("listing three founders");
             returning.listFounders(3);
             returning.restart();
-            takeImagesWithin(6_000_000);
+            takeSnapshotsWithin(6_000_000);
             world.runFor(15_000_000);
         }
     }
@@ -115,22 +129,37 @@ final class OldDisks {
             node.host.crash();
             node.host.disk().wipe();
         }
-        takeImagesWithin(4_000_000);
+        takeSnapshotsWithin(4_000_000);
         world.runFor(4_000_000);
-        takeImagesWithin(200_000);
+        takeSnapshotsWithin(200_000);
         world.await(ForcedRecovery.ofAll(connect(cluster.newHost("operator")).admin()));
-        takeImagesWithin(5_000_000);
+        takeSnapshotsWithin(5_000_000);
         write();
         lost.forEach(SimNode::restart);
-        takeImagesWithin(5_000_000);
+        takeSnapshotsWithin(5_000_000);
         world.runFor(5_000_000);
     }
 
-    private void takeImagesWithin(long micros) {
+    private void takeSnapshotsWithin(long micros) {
         for (int i = 0; i < 2; i++) {
             world.schedule(
                     random.nextLong(micros),
-                    () -> images.add(returning.host.disk().copy()));
+                    () -> snapshots.add(new Snapshot(
+                            returning.host.disk().copy(),
+                            Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000))));
+        }
+    }
+
+    private boolean passesForABackup(SimDisk.Image folder, Instant taken) {
+        SimDisk disk = cluster.newHost("restorer").disk();
+        disk.restore(folder);
+        try {
+            BackupCheck.requireTakenBy(disk, taken);
+            return true;
+        } catch (BraidException newer) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
