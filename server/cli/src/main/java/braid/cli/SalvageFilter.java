@@ -53,6 +53,9 @@ final class SalvageFilter {
     /** The checksum of the key and the value is part of it, since a program may copy the header of one change to another. */
     private record Id(Salvaged.Place place, int checksum) {}
 
+    /** A pinned table may have a key in several partitions, which have no order among them. */
+    private record Key(int partition, Bytes bytes) {}
+
     private static final int KEYS_SHOWN = 10;
 
     private final BraidClient client;
@@ -62,7 +65,7 @@ final class SalvageFilter {
     private final @Nullable Choice doubtful;
     private final Map<FindRecovered, Recovered> recoveries = new HashMap<>();
     private final Map<Id, Integer> lineOfId = new HashMap<>();
-    private final Map<Bytes, SalvagedKey> keys = new LinkedHashMap<>();
+    private final Map<Key, SalvagedKey> keys = new LinkedHashMap<>();
 
     /** By salvaged line. Null for a line without a key. */
     private final List<@Nullable SalvagedKey> keyOfLine = new ArrayList<>();
@@ -101,14 +104,15 @@ final class SalvageFilter {
         present.set(line, first != line);
 
         Table table = feed.tables().get(0);
+        int partition = table.partitionOf(change);
         Recovered shard = recoveries.computeIfAbsent(
-                new FindRecovered(feed.id(), table.shardOf(table.partitionOf(change)), salvaged.lastRecovery()),
+                new FindRecovered(feed.id(), table.shardOf(partition), salvaged.lastRecovery()),
                 question -> client.await(client.call(question)));
         long kept = Math.min(salvaged.keptThrough(), shard.keptThrough());
         leastKept = Math.min(leastKept, kept);
         SalvagedKey key = null;
         if (change.hasKey()) {
-            key = keys.computeIfAbsent(Bytes.of(change.key().copy()), unused -> new SalvagedKey(shard.recoveredAt()));
+            key = keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey(shard.recoveredAt()));
             key.onlyKeptThrough(kept);
         }
         keyOfLine.add(key);
@@ -229,7 +233,7 @@ final class SalvageFilter {
         Integer original = lineOfId.get(
                 new Id(new Salvaged.Place(change.stamp(), change.partition(), change.sequence()), checksum));
         Integer line = original != null ? original : lineOf(ids);
-        SalvagedKey key = change.hasKey() ? keys.get(change.key()) : null;
+        SalvagedKey key = change.hasKey() ? keys.get(new Key(change.partition(), change.key())) : null;
         if (line != null) {
             savedTwice += present.get(line) ? 1 : 0;
             present.set(line);
@@ -270,7 +274,7 @@ final class SalvageFilter {
     private String describe(Predicate<SalvagedKey> which) {
         List<String> names = keys.entrySet().stream()
                 .filter(each -> which.test(each.getValue()))
-                .map(each -> "'" + each.getKey().text().replaceAll("\\p{Cntrl}", "?") + "'")
+                .map(each -> "'" + each.getKey().bytes().text().replaceAll("\\p{Cntrl}", "?") + "'")
                 .toList();
         return names.isEmpty()
                 ? "the lines without a key"
