@@ -96,6 +96,8 @@ final class Rights {
                 (token, asked) -> require(token, asked.toWrite() ? Level.WRITE : Level.SEE, asked.name()));
         byName(AdminProtocol.SetEarliest.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
+        byName(AdminProtocol.SetPartitioner.class, (token, asked) -> require(token, Level.ADMIN, asked.table()));
+        byName(AdminProtocol.AllowUnaligned.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
         byName(AdminProtocol.CreateFeed.class, (token, asked) -> {
             require(token, Level.ADMIN, asked.name());

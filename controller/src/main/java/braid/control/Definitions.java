@@ -12,6 +12,7 @@ import braid.catalog.Schema.Definition;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
+import braid.model.Alignment;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -25,7 +26,6 @@ import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
-import braid.protocol.AdminProtocol.SetEarliest;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
 import braid.shard.Shards;
@@ -65,6 +65,7 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        new TopicRules(context, catalog, editor).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -76,14 +77,13 @@ final class Definitions {
                         }));
         editor.serve(
                 CreateTable.class,
+                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
+        editor.serve(
+                CreateFeed.class,
                 request -> create(
                         request.ticket(),
                         request.name(),
-                        draft -> request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request)));
-        editor.serve(
-                CreateFeed.class,
-                request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
-        editor.serve(SetEarliest.class, request -> editor.decide(draft -> setEarliest(draft, request)));
+                        draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
         editor.serve(
                 DropFeed.class,
                 request -> editor.edit(draft -> {
@@ -131,6 +131,15 @@ final class Definitions {
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
+    }
+
+    private Feed newTable(Draft draft, CreateTable request) {
+        Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
+        return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
+    }
+
+    private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {
@@ -250,22 +259,6 @@ final class Definitions {
                 table.delimiter(),
                 prefix);
         require(Bytes.utf8(prefix).length() <= Limits.KEY_BYTES, "A prefix has at most %d bytes.", Limits.KEY_BYTES);
-    }
-
-    private Created setEarliest(Draft draft, SetEarliest request) {
-        Feed feed = catalog.feed(request.feed());
-        if (feed == null) {
-            throw new BraidException(
-                    ErrorCode.NOT_FOUND,
-                    "There is no table or feed named '" + request.feed() + "'. See 'braid feed list'.");
-        }
-        require(feed.prefixes().isEmpty(), "'%s' is a prefix feed, which has no Kafka topic.", feed.name());
-        if (feed.earliest() != request.earliest()) {
-            Definition stored = requireNonNull(catalog.definition(feed.id()));
-            draft.put(Schema.FEED, feed.id(), stored.with(stored.feed().withEarliest(request.earliest())));
-        }
-        editor.orders().confirm(draft, RequestOrdering.feed(feed.name()), request.ticket());
-        return new Created(feed.withEarliest(request.earliest()));
     }
 
     /** A feed that is gone already was dropped by an earlier attempt. */
