@@ -112,7 +112,8 @@ final class SalvageFilter {
         leastKept = Math.min(leastKept, kept);
         SalvagedKey key = null;
         if (change.hasKey()) {
-            key = keys.computeIfAbsent(new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey(shard.recoveredAt()));
+            key = keys.computeIfAbsent(
+                    new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey(shard.recoveredAt()));
             key.onlyKeptThrough(kept);
         }
         keyOfLine.add(key);

@@ -171,12 +171,15 @@ class InterruptedSalvageTest {
     @Test
     void aKeysLinesInTwoPartitionsOfAPinnedTableAreSavedInAnyOrder() throws IOException {
         table += "-pinned";
-        shell.run("table", "create", table, "--partitions", 2, "--partition-by", "producer").succeeded();
-        String line = "{\"key\": \"k\", \"partition\": %1$d, \"timestamp\": 1, \"value\": \"%1$d\", \"salvaged\": \"%2$s\"}";
+        shell.run("table", "create", table, "--partitions", 2, "--partition-by", "producer")
+                .succeeded();
+        String line =
+                "{\"key\": \"k\", \"partition\": %1$d, \"timestamp\": 1, \"value\": \"%1$d\", \"salvaged\": \"%2$s\"}";
         List<String> lines = List.of(line.formatted(0, originOf(0)), line.formatted(1, originOf(1)));
 
         for (List<String> reached : List.of(lines.subList(1, 2), lines)) {
-            shell.run("put", table, "--file", Files.write(folder.resolve(table), reached)).succeeded();
+            shell.run("put", table, "--file", Files.write(folder.resolve(table), reached))
+                    .succeeded();
         }
 
         assertThat(read()).containsExactlyInAnyOrder("k=0", "k=1");
