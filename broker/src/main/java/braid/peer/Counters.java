@@ -4,6 +4,7 @@ import static braid.model.Invariants.check;
 
 import braid.host.Loop;
 import braid.protocol.StatsProtocol.Counter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,15 @@ public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
     private final DeliveryWaits waits = new DeliveryWaits();
     private final Tenants tenants;
-    private final DroppedProducers droppedProducers;
+    private final Incidents droppedProducers;
+    private final Incidents waitingProducers;
     private final RollbackSigns rollbackSigns;
 
     public Counters(Loop loop) {
         this.tenants = new Tenants(loop::nowMicros);
-        this.droppedProducers = new DroppedProducers(loop::nowMicros);
+        this.droppedProducers = new Incidents(loop::nowMicros, Duration.ofHours(1));
+        this.waitingProducers = new Incidents(loop::nowMicros, Duration.ofMinutes(1));
+        add("kafka_producer_waits_total", waitingProducers::total);
         add("kafka_dropped_producers_total", droppedProducers::total);
         this.rollbackSigns = new RollbackSigns(loop::nowMicros);
         add("rollback_signs_total", rollbackSigns::total);
@@ -35,8 +39,14 @@ public final class Counters {
         return tenants;
     }
 
-    public DroppedProducers droppedProducers() {
+    /** Kafka producers with acks=0 have reported their records as sent, and cannot be told that some are not saved. */
+    public Incidents droppedProducers() {
         return droppedProducers;
+    }
+
+    /** An intake could make no room for a new Kafka producer. */
+    public Incidents waitingProducers() {
+        return waitingProducers;
     }
 
     public RollbackSigns rollbackSigns() {

@@ -156,7 +156,7 @@ final class MemoryTest extends SmallHeapFixture {
     @Test
     void aFrameThatDecodesToManyObjectsIsRefusedAlone() throws IOException {
         RawSocket raw = keep(RawSocket.greeting(cluster.address(0)));
-        assertTooLarge(raw.call(new CreateFeed(1, "f", Collections.nCopies(15_000_000, ""), List.of(), 1)));
+        assertTooLarge(raw.call(new CreateFeed(1, "f", Collections.nCopies(15_000_000, ""), List.of(), 1, false)));
         assertThat(raw.call(new GetTicket())).isInstanceOf(Ticket.class);
     }
 
@@ -261,7 +261,7 @@ final class MemoryTest extends SmallHeapFixture {
     @Test
     void aFetchOfEveryPartitionOfTheWidestTopicIsAnswered() throws IOException {
         client.await(client.admin().createTable("narrow", 10_000));
-        client.await(client.admin().createFeed("wide", List.of("narrow"), 4096));
+        client.await(client.admin().unaligned().createFeed("wide", List.of("narrow"), 4096));
         var topic = new FetchRequestData.FetchTopic().setTopic("wide");
         for (int partition = 0; partition < 4096; partition++) {
             topic.partitions()
