@@ -25,5 +25,7 @@ already kept clients away, and which brings a newer catalog. If that shows that 
 | Save the mark at each commit on every node | Two syncs for each write, in all clusters. |
 | An only voter waits for its learners | One stopped newcomer would stop a cluster that has all its data. |
 
+**Since replaced in part** by [a rule that waits](old-disks.md).
+
 **What nothing can show.** A whole folder from a time with one voter, on a node that lists only itself as founder or was a survivor then, and that reaches nobody.
 It is the same, byte for byte, as a node that may rightly go on alone.

@@ -32,6 +32,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has files of changes that the cluster has lost. Salvage them, and then delete them."
 
+      - alert: BraidRolledBack
+        expr: max by (job) (increase(braid_rollback_signs_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A reader's cursor shows that the disks have gone back. Announce the restore, or Kafka consumers skip records."
+
       - alert: BraidShardShortOfACopy
         expr: max by (job) (braid_cluster_shards_short_of_a_copy) > 0
         for: 30m
