@@ -46,7 +46,8 @@ public final class BackupCheck {
                 .orElse(Dates.NONE);
         long epoch = Edition.of(copy).epoch();
         return StoredShard.allOn(disk).stream()
-                .filter(replica -> replica.log().shard() != Catalog.SHARD && replica.log().end().index() > 0)
+                .filter(replica -> replica.log().shard() != Catalog.SHARD
+                        && replica.log().end().index() > 0)
                 .map(replica -> replica.lastWrite(inherited, epoch))
                 .max(Comparator.naturalOrder());
     }

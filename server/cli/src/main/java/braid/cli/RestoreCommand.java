@@ -35,7 +35,8 @@ final class RestoreCommand extends BraidCommand {
             names = "--taken",
             paramLabel = "TIME",
             required = true,
-            description = "When the backup was finished, as a time with a zone or an age. A folder that was written later is refused.")
+            description =
+                    "When the backup was finished, as a time with a zone or an age. A folder that was written later is refused.")
     String taken;
 
     @Option(
@@ -53,7 +54,10 @@ final class RestoreCommand extends BraidCommand {
         output().print(
                         new Report(folder.toString(), history, written),
                         "A start from %s will begin history '%s'.%s Give every restored folder that name."
-                                .formatted(folder, history, written == null ? "" : " It was last written at " + written + "."));
+                                .formatted(
+                                        folder,
+                                        history,
+                                        written == null ? "" : " It was last written at " + written + "."));
         return 0;
     }
 }

@@ -80,7 +80,8 @@ final class MovedFolderTest {
             cluster.restoreDisk(0);
             shell.run("node", "restore", data, "--history", "second", "--taken", "2027-01-08 02:15")
                     .failedWith(ErrorCode.INVALID_ARGUMENT, "zone");
-            assertThat(shell.run("node", "restore", data, "--history", "second", "--taken", taken).succeeded())
+            assertThat(shell.run("node", "restore", data, "--history", "second", "--taken", taken)
+                            .succeeded())
                     .contains("last written at");
             assertThat(restoresAfterAStart(cluster)).isOne();
         }

@@ -16,7 +16,8 @@ public final class RestoredFolder {
     private RestoredFolder() {}
 
     /** Returns when the folder was last written, which must not be after the backup was {@code taken}. */
-    public static Optional<Instant> name(Path folder, String history, Instant taken, boolean keepsNewer) throws IOException {
+    public static Optional<Instant> name(Path folder, String history, Instant taken, boolean keepsNewer)
+            throws IOException {
         if (!Files.exists(folder.resolve("catalog")) && !Files.exists(folder.resolve(Anchor.FILE))) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,

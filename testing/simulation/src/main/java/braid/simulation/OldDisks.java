@@ -83,7 +83,10 @@ final class OldDisks {
         Snapshot old = cluster.pick(snapshots);
         SimDisk.Image latest = returning.host.disk().copy();
         check(passesForABackup(old.image, old.taken), "A snapshot was refused as newer than it is", old.taken);
-        check(!holdsAShard || !passesForABackup(latest, old.taken), "A newer folder has passed for a snapshot", old.taken);
+        check(
+                !holdsAShard || !passesForABackup(latest, old.taken),
+                "A newer folder has passed for a snapshot",
+                old.taken);
         returning.host.disk().restore(old.image);
         returning.restart();
         int before = acknowledged.size();

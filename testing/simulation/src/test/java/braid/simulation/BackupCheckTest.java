@@ -58,7 +58,8 @@ final class BackupCheckTest extends Story {
     /** The operator gives the refused nodes empty folders, and recovers from the one backup. */
     private void assertOnlyTheBackupIsRestored(SimDisk.Image backup, Instant taken) throws IOException {
         cluster.nodes.forEach(node -> node.host.kill());
-        List<SimDisk.Image> folders = List.of(backup, node(1).host.disk().copy(), node(2).host.disk().copy());
+        List<SimDisk.Image> folders =
+                List.of(backup, node(1).host.disk().copy(), node(2).host.disk().copy());
 
         assertThat(refusedAmong(folders, taken)).containsExactly(1, 2);
 
@@ -66,9 +67,11 @@ final class BackupCheckTest extends Story {
         List.of(1, 2).forEach(node -> node(node).host.disk().wipe());
         cluster.nodes.forEach(SimNode::restart);
         pass(5);
-        world.await(ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
+        world.await(
+                ForcedRecovery.ofAll(cluster.client(cluster.newHost("admin")).admin()));
         awaitHealth();
-        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())).isEmpty();
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .isEmpty();
     }
 
     private List<Integer> refusedAmong(List<SimDisk.Image> folders, Instant taken) throws IOException {
