@@ -76,3 +76,4 @@ No change's time was different after the nodes' return, or after a restart of al
 
 Seed 5600035 of such runs failed: a start had passed over a change with a later time. That change was in shard 0, and the stream that was read had only shards 4 and 5, and had never moved.
 A start used to be one stamp for the whole cluster, and the checker held it against every change. It now holds it against those of the stream that was read.
+One more of those 400 runs failed, by [a bug of retention](bugs/unsaved-running-clock-trimmed-early.md).

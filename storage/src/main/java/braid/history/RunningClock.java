@@ -63,19 +63,24 @@ public final class RunningClock {
         return (host.loop().nowMicros() - startedAtMicros) / 1000;
     }
 
-    /** With no saved reading, the last that a file has noted will do. Older files have the wall clock's, which it continues. */
+    /**
+     * With no saved reading, it goes on from the least that any shard's last file has noted. Another shard's may be from
+     * before a start that set this clock back. Older files have the wall clock's reading, which it continues.
+     */
     private static long lastEndingOn(Disk disk) {
         try {
-            long last = Long.MIN_VALUE;
+            long least = Long.MAX_VALUE;
             for (int shard : HistoryFile.shardsOn(disk)) {
                 HistoryWriter files = new HistoryWriter(disk, shard);
                 List<Long> starts = files.list();
+                long last = Long.MAX_VALUE;
                 for (long start : starts.subList(Math.max(0, starts.size() - 2), starts.size())) {
                     StoredFile file = files.describe(start);
-                    last = file.isEnded() ? Math.max(last, file.endedAtMillis()) : last;
+                    last = file.isEnded() ? file.endedAtMillis() : last;
                 }
+                least = Math.min(least, last);
             }
-            return last == Long.MIN_VALUE ? Long.MAX_VALUE : last;
+            return least;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
