@@ -27,7 +27,8 @@ final class UnsavedRunningTimeTest extends Story {
     private int writeUntilAFileEnds(int shard) {
         int saved = 0;
         while (!cluster.nodes.stream()
-                .allMatch(node -> SimCluster.shardOn(node, shard).logs().history().hasEndedFiles())) {
+                .allMatch(
+                        node -> SimCluster.shardOn(node, shard).logs().history().hasEndedFiles())) {
             world.await(cluster.operator.writer().put("orders", keyIn(shard), world.noise(4_000)));
             saved++;
         }
