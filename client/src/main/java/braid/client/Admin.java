@@ -1,11 +1,16 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
+import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -29,12 +34,17 @@ import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
+import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
+import braid.protocol.GroupProtocol.GroupSummary;
 import braid.wire.Message;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,19 +67,29 @@ public final class Admin {
 
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
+    private final boolean unaligned;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null));
+        this(client, () -> CompletableFuture.completedFuture(null), false);
     }
 
-    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
+    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean unaligned) {
+        this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check);
+        return new Admin(client, check, unaligned);
+    }
+
+    /**
+     * Returns an admin whose new tables and feeds get a Kafka topic even if a key's partition there differs from that in other
+     * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
+     */
+    public Admin unaligned() {
+        return new Admin(client, stillWanted, true);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -83,7 +103,14 @@ public final class Admin {
      * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
      */
     public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams))
+        return createTable(name, partitions, delimiter, streams, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's Kafka producers must place keys. */
+    public CompletableFuture<Feed> createTable(
+            String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
+        return once(ticket ->
+                        new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
                 .thenApply(Created::feed);
     }
 
@@ -95,8 +122,23 @@ public final class Admin {
      * @param partitions up to 4,096, or {@link #DEFAULT_STREAMS}
      */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true))
+        return createPinnedTable(name, partitions, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's producers must place keys. */
+    public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true, partitioner, unaligned))
                 .thenApply(Created::feed);
+    }
+
+    /** Says how a table's Kafka producers must place keys from now on. In a pinned table, saved keys stay where they are. */
+    public CompletableFuture<Feed> setPartitioner(String table, Partitioner partitioner) {
+        return once(ticket -> new SetPartitioner(ticket, table, partitioner)).thenApply(Created::feed);
+    }
+
+    /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */
+    public CompletableFuture<Feed> allowUnaligned(String feed) {
+        return once(ticket -> new AllowUnaligned(ticket, feed)).thenApply(Created::feed);
     }
 
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
@@ -105,13 +147,18 @@ public final class Admin {
 
     /** Creates a feed over the history that the tables have. With prefixes, it has only the keys that start so. */
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
-        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams))
+        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams, unaligned))
                 .thenApply(Created::feed);
     }
 
     /** Returns every table and feed, by name; see {@link Feed#isTable()}. */
     public CompletableFuture<List<Feed>> list() {
         return client.call(new ListFeeds()).thenApply(Feeds::feeds);
+    }
+
+    /** Says what Kafka consumers of a table or feed are owed when they start at the earliest offset, and returns the feed. */
+    public CompletableFuture<Feed> setEarliest(String feed, Earliest earliest) {
+        return once(ticket -> new SetEarliest(ticket, feed, earliest)).thenApply(Created::feed);
     }
 
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */
@@ -253,11 +300,57 @@ public final class Admin {
         return client.call(new AcceptNewGroups(0));
     }
 
-    /** Takes such groups for new from now on. A consumer of a lost one that returns later is told nothing. */
+    /** Returns the Kafka groups that were refused while they might be lost ones, and have committed nothing since. */
+    public CompletableFuture<List<String>> doubtedGroups() {
+        return client.groups()
+                .list()
+                .thenApply(all -> all.stream()
+                        .filter(GroupSummary::countsAsLost)
+                        .map(GroupSummary::name)
+                        .toList());
+    }
+
+    /** Does the same as {@link #acceptNewGroups(Collection, Collection)}, if there are no {@link #doubtedGroups}. */
     public CompletableFuture<GroupDoubt> acceptNewGroups() {
+        return acceptNewGroups(List.of(), List.of());
+    }
+
+    /**
+     * Takes unknown groups for new from now on. A consumer of a lost one that returns later is told nothing. Fails with
+     * {@code CONFLICT} unless each of the {@link #doubtedGroups} is named.
+     *
+     * @param lost those that were in use before the loss. They start at their oldest records once they are resumed
+     * @param fresh those that are new. They are dropped, and so start where their consumers ask
+     */
+    public CompletableFuture<GroupDoubt> acceptNewGroups(Collection<String> lost, Collection<String> fresh) {
+        require(Collections.disjoint(lost, fresh), "A group is either lost or new.");
+        Supplier<CompletableFuture<List<String>>> named =
+                () -> doubtedGroups().thenApply(doubted -> requireNamed(doubted, lost, fresh));
+        // Until the acceptance, a consumer's next try would make a dropped group again, and further ones can be
+        // refused.
         return previewAcceptNewGroups()
-                .thenCompose(doubt ->
-                        callIfWanted(new AcceptNewGroups(doubt.checksum())).thenApply(accepted -> doubt));
+                .thenCompose(doubt -> named.get()
+                        .thenCompose(before -> callIfWanted(new AcceptNewGroups(doubt.checksum())))
+                        .thenCompose(accepted -> named.get())
+                        .thenCompose(doubted -> Futures.all(doubted.stream()
+                                .filter(fresh::contains)
+                                .map(client.groups().onlyIf(stillWanted)::drop)
+                                .toList()))
+                        .thenApply(dropped -> doubt));
+    }
+
+    private static List<String> requireNamed(List<String> doubted, Collection<String> lost, Collection<String> fresh) {
+        List<String> unnamed = doubted.stream()
+                .filter(group -> !lost.contains(group) && !fresh.contains(group))
+                .toList();
+        if (!unnamed.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Only you know whether these Kafka groups were in use before the loss: %s. Name each with --lost, and it"
+                                    + " starts at its oldest records, or with --new, and it starts where its consumers ask.")
+                            .formatted(String.join(", ", unnamed)));
+        }
+        return doubted;
     }
 
     /** One that another has overtaken was not made and never will be, so it takes a new turn. */

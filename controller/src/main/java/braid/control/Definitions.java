@@ -12,6 +12,7 @@ import braid.catalog.Schema.Definition;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.metadata.RequestOrdering;
+import braid.model.Alignment;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -64,6 +65,7 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
+        new TopicRules(context, catalog, editor).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -75,13 +77,13 @@ final class Definitions {
                         }));
         editor.serve(
                 CreateTable.class,
+                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
+        editor.serve(
+                CreateFeed.class,
                 request -> create(
                         request.ticket(),
                         request.name(),
-                        draft -> request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request)));
-        editor.serve(
-                CreateFeed.class,
-                request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
+                        draft -> withheldIfApart(newFeed(draft, request), request.unaligned())));
         editor.serve(
                 DropFeed.class,
                 request -> editor.edit(draft -> {
@@ -129,6 +131,15 @@ final class Definitions {
             editor.orders().check(draft, RequestOrdering.feed(name), ticket);
             return new Created(feed);
         });
+    }
+
+    private Feed newTable(Draft draft, CreateTable request) {
+        Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
+        return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
+    }
+
+    private Feed withheldIfApart(Feed feed, boolean mayBeApart) {
+        return feed.withKafkaRules(feed.keyRule(), !mayBeApart && Alignment.wouldBeApart(feed, catalog.feeds()));
     }
 
     private Feed newPinnedTable(Draft draft, CreateTable request) {

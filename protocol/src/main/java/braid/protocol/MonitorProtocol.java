@@ -175,11 +175,13 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUP_BEHIND,
         LAG_UNKNOWN,
         RECORDS_DROPPED,
+        PRODUCERS_WAITING,
         KEYS_PLACED_APART,
+        PARTITIONER_UNKNOWN,
         HELD_BACK,
         TOKENS_SUSPENDED,
         DISK_HUNG,
-        AWAITS_CONSENT,
+        LOST_CHANGES,
         ROLLED_BACK
     }
 }

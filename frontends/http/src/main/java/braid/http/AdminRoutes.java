@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.client.Admin;
 import braid.client.SeekOptions;
+import braid.json.Declarations;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
 import braid.json.SeekView;
@@ -16,6 +17,7 @@ import braid.json.TableView;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.ReadProtocol.Describe;
@@ -33,13 +35,16 @@ final class AdminRoutes {
         routes.add(GET, "/v1/tables", AdminRoutes::listTables);
         routes.add(POST, "/v1/tables", AdminRoutes::createTable);
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
+        routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
         routes.add(DELETE, "/v1/feeds/{feed}", AdminRoutes::dropFeed);
+        routes.add(POST, "/v1/feeds/{feed}/set", AdminRoutes::setFeed);
         routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
         routes.add(POST, "/v1/feeds/{feed}/resize", AdminRoutes::resize);
         routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
+        routes.add(POST, "/v1/groups/{group}/declare", AdminRoutes::declare);
         routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
     }
 
@@ -61,12 +66,28 @@ final class AdminRoutes {
     }
 
     private static void createTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
+        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams", "partitioner", "unaligned");
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
+        Partitioner partitioner =
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
+        CompletableFuture<Feed> table = TableView.create(
+                creator(exchange, body),
+                body.text("name"),
+                body.number("partitions"),
+                partitionBy,
+                streams(body),
+                partitioner);
+        exchange.reply(CREATED, table.thenApply(TableView::of));
+    }
+
+    private static Admin creator(Exchange exchange, Body body) {
+        return body.flag("unaligned") ? admin(exchange).unaligned() : admin(exchange);
+    }
+
+    private static void setTable(Exchange exchange) throws IOException {
+        Partitioner partitioner = Partitioner.parse(new Body(exchange, "partitioner").text("partitioner"));
         exchange.reply(
-                CREATED,
-                TableView.create(
-                        admin(exchange), body.text("name"), body.number("partitions"), partitionBy, streams(body)));
+                OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
     }
 
     private static void showTable(Exchange exchange) {
@@ -100,8 +121,8 @@ final class AdminRoutes {
     }
 
     private static void createFeed(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "tables", "prefixes", "streams");
-        CompletableFuture<Feed> feed = admin(exchange)
+        Body body = new Body(exchange, "name", "tables", "prefixes", "streams", "unaligned");
+        CompletableFuture<Feed> feed = creator(exchange, body)
                 .createFeed(body.text("name"), body.texts("tables"), body.texts("prefixes"), streams(body));
         exchange.reply(CREATED, feed.thenApply(FeedView::of));
     }
@@ -113,6 +134,17 @@ final class AdminRoutes {
     private static void dropFeed(Exchange exchange) {
         exchange.reply(
                 OK, admin(exchange).dropFeed(exchange.name()).thenApply(done -> Map.of("dropped", exchange.name())));
+    }
+
+    private static void setFeed(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "earliest", "unaligned");
+        exchange.reply(
+                OK,
+                FeedView.set(
+                        admin(exchange),
+                        exchange.name(),
+                        body.optionalText("earliest").orElse(null),
+                        body.flag("unaligned")));
     }
 
     private static void move(Exchange exchange) throws IOException {
@@ -135,6 +167,17 @@ final class AdminRoutes {
                 ? admin(exchange).previewReshape(exchange.name(), shape)
                 : admin(exchange).reshape(exchange.name(), shape);
         exchange.reply(OK, reshaped.thenApply(ReshapedView::of));
+    }
+
+    private static void declare(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "feed", "start");
+        exchange.reply(
+                OK,
+                Declarations.run(
+                        exchange.groups(),
+                        exchange.name(),
+                        body.optionalText("feed").orElse(null),
+                        body.text("start")));
     }
 
     private static void seek(Exchange exchange) throws IOException {

@@ -481,7 +481,7 @@ class ResumingTest extends ClusterFixture {
     }
 
     private void createFeed(String name, String table, int streams) {
-        cluster.braid.await(cluster.braid.admin().createFeed(name, List.of(table), streams));
+        cluster.braid.await(cluster.braid.admin().unaligned().createFeed(name, List.of(table), streams));
     }
 
     private void replaceFeed(String name, String table, int streams) {

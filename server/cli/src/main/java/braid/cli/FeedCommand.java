@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
             FeedCommand.Create.class,
             FeedCommand.ListAll.class,
             FeedCommand.Show.class,
+            FeedCommand.Change.class,
             ReshapeCommand.Move.class,
             ReshapeCommand.Resize.class,
             ReshapeCommand.Rebalance.class,
@@ -36,14 +37,16 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand {
     private static String text(List<FeedView> feeds) {
         return Output.table(
-                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT"),
+                List.of("FEED", "TABLES", "PREFIXES", "STREAMS", "LAYOUT", "EARLIEST", "KAFKA TOPIC"),
                 feeds.stream()
                         .map(feed -> List.of(
                                 feed.name(),
                                 String.join(",", feed.tables()),
                                 feed.prefixes().isEmpty() ? "-" : String.join(" ", feed.prefixes()),
                                 feed.streams(),
-                                feed.layout()))
+                                feed.layout(),
+                                feed.earliest(),
+                                feed.kafkaTopic() ? "yes" : "no"))
                         .toList());
     }
 
@@ -61,6 +64,23 @@ final class FeedCommand {
                 throw BraidCommand.invalid("A feed has at least one stream.");
             }
             return given == null ? Admin.DEFAULT_STREAMS : given;
+        }
+    }
+
+    /** The option without which a table or feed has no Kafka topic if that would not join with others. */
+    static final class Unaligned {
+        @Option(
+                names = "--unaligned",
+                description =
+                        "Give it a Kafka topic even if a key's partition there differs from that in other topics of its size.")
+        boolean given;
+
+        static String noteOn(Feed made) {
+            return made.isWithheld() ? "\n" + made.whyNoTopic() : "";
+        }
+
+        Admin adminOf(BraidClient client) {
+            return given ? client.admin().unaligned() : client.admin();
         }
     }
 
@@ -87,13 +107,17 @@ final class FeedCommand {
         @Mixin
         Streams streams = new Streams();
 
+        @Mixin
+        Unaligned unaligned = new Unaligned();
+
         @Override
         void run(BraidClient client) {
             List<String> names = tables.stream().map(String::strip).toList();
-            Feed feed = client.await(client.admin().createFeed(name, names, prefixes, streams.count()));
+            Feed feed = client.await(unaligned.adminOf(client).createFeed(name, names, prefixes, streams.count()));
             output().print(
                             FeedView.of(feed),
-                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + ".");
+                            "Created feed " + name + " with " + Words.count(feed.streams(), "stream") + "."
+                                    + Unaligned.noteOn(feed));
         }
     }
 
@@ -135,6 +159,33 @@ final class FeedCommand {
                                             .collect(joining("; "))))
                             .toList());
             output().print(detail, text(List.of(detail.feed())) + "\n" + streams);
+        }
+    }
+
+    @Command(
+            name = "set",
+            description =
+                    "Say what a Kafka consumer that starts at the earliest offset is owed, or give a feed its withheld topic.",
+            footer = "  braid feed set orders --earliest whole")
+    static final class Change extends ClientCommand {
+        @Parameters(paramLabel = "FEED", description = "A feed or a table.")
+        String name = "";
+
+        @Option(
+                names = "--earliest",
+                paramLabel = "OWED",
+                description =
+                        "young: all within retention (a new feed's). kept: whatever is left, as on Kafka. whole: all that was ever written.")
+        @Nullable
+        String earliest;
+
+        @Mixin
+        Unaligned unaligned = new Unaligned();
+
+        @Override
+        void run(BraidClient client) {
+            FeedView feed = client.await(FeedView.set(client.admin(), name, earliest, unaligned.given));
+            output().print(feed, text(List.of(feed)));
         }
     }
 
