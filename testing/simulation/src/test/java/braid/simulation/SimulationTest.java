@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quick, fixed set of runs. {@code ./braid simulate} runs more. */
 class SimulationTest {
-    @Test
-    void everyPromiseHoldsUnderRandomFaults() {
+    private static final int RUNS = 25;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1 + RUNS, 1 + 2 * RUNS, 1 + 3 * RUNS})
+    void everyPromiseHoldsUnderRandomFaults(long firstSeed) {
         List<Campaign.Failure> failures = new ArrayList<>();
-        Campaign.Totals totals = Campaign.run(1, 100, 2, line -> {}, failures::add);
+        Campaign.Totals totals = Campaign.run(firstSeed, RUNS, 4, line -> {}, failures::add);
         assertThat(failures).isEmpty();
-        assertThat(totals.writes()).isGreaterThanOrEqualTo(100 * 1_000);
+        assertThat(totals.writes()).isGreaterThanOrEqualTo(RUNS * 1_000);
         assertThat(totals.deliveries()).isGreaterThan(totals.writes());
     }
 
