@@ -1,5 +1,8 @@
 package braid.access;
 
+import braid.model.Earliest;
+import braid.protocol.GroupProtocol.KafkaStart;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -201,6 +204,33 @@ final class HiddenFeedsTest {
                         topic, 0, 0, "", world.await(admin.describe(topic)).identity()))
                 .toList();
         return new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
+    }
+
+    @Test
+    void onlyAReaderOfATopicDeclaresAGroupThereAndOnlyItsOwn() {
+        List<KafkaOffset> starts = withOffsetsIn("wages").offsets();
+        BraidClient stranger = holderOf("a", "other", Level.READ, "orders");
+        assertThat(isForbidden(stranger.groups().change("new", ticket -> new DeclareGroup("new", KafkaStart.DECLARED, starts, ticket))))
+                .isTrue();
+
+        BraidClient team = holderOf("b", "team", Level.READ, "wages");
+        assertThat(world.await(team.groups().declare("new", "wages", Start.latest())).group().owner()).isEqualTo("team");
+
+        assertThat(isForbidden(stranger.groups().declare("new", "orders", Start.latest()))).isTrue();
+        assertThat(isForbidden(team.admin().setEarliest("wages", Earliest.KEPT))).isTrue();
+    }
+
+    @Test
+    void aGroupThatAnAdminDeclaresGoesToItsFirstConsumer() {
+        world.await(admin.groups().declare("new", "wages", Start.latest()));
+        BraidClient team = holderOf("b", "team", Level.READ, "wages");
+        KafkaGroup declared = world.await(team.call(new ReadKafkaGroup("new")));
+
+        KafkaGroup joined = new KafkaGroup(declared.revision(), List.of(), declared.offsets(), Bytes.utf8("state"));
+        KafkaGroup written = world.await(team.groups().change("new", ticket -> new WriteKafkaGroup("new", joined, ticket)));
+
+        assertThat(written.start()).isEqualTo(KafkaStart.DECLARED);
+        assertThat(world.await(admin.groups().show("new")).group().owner()).isEqualTo("team");
     }
 
     @Test
