@@ -53,6 +53,15 @@ final class GroupDoctor {
         return doctor.findings;
     }
 
+    static Finding inDoubt() {
+        return new Finding(
+                WARNING,
+                Ailment.GROUPS_IN_DOUBT,
+                "all groups",
+                "A restore or a forced recovery may have lost groups. So new ones are stopped, and Kafka consumers without a group wait.",
+                "Once 'braid group list' has all of yours, run 'braid group accept-new'.");
+    }
+
     static Finding unmeasured() {
         return new Finding(
                 WARNING, Ailment.LAG_UNKNOWN, "all groups", "Measuring them took too long.", "Ask again in a moment.");

@@ -169,6 +169,9 @@ final class Reporter {
         if (old > 0) {
             findings.add(GroupDoctor.measuredLongAgo(old));
         }
+        if (!context.catalog().recoveriesWithGroupsInDoubt().isEmpty()) {
+            findings.add(GroupDoctor.inDoubt());
+        }
         findings.addAll(TenantDoctor.examine(seen));
         findings.addAll(ProducerDoctor.examine(seen));
         findings.addAll(TopicDoctor.examine(context.catalog().feeds()));

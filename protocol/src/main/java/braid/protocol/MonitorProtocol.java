@@ -182,6 +182,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         TOKENS_SUSPENDED,
         DISK_HUNG,
         LOST_CHANGES,
-        ROLLED_BACK
+        ROLLED_BACK,
+        GROUPS_IN_DOUBT
     }
 }

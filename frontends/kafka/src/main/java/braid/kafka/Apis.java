@@ -134,7 +134,7 @@ final class Apis {
         add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, MembershipRequests::heartbeat);
         add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, MembershipRequests::leave);
         add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, OldCommits.VERSION, 8, Commits::commit);
-        add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, Commits::fetch);
+        add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, OffsetFetches::fetch);
         add(OffsetDeleteRequestData::new, OffsetDeleteResponseData::new, 0, 0, Commits::delete);
         add(ListGroupsRequestData::new, ListGroupsResponseData::new, 0, 4, GroupAdmin::list);
         add(DescribeGroupsRequestData::new, DescribeGroupsResponseData::new, 0, 5, GroupAdmin::describe);
