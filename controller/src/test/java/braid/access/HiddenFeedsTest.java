@@ -1,8 +1,5 @@
 package braid.access;
 
-import braid.model.Earliest;
-import braid.protocol.GroupProtocol.KafkaStart;
-import braid.protocol.GroupProtocol.DeclareGroup;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +11,7 @@ import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Right;
@@ -22,6 +20,7 @@ import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Stalled;
 import braid.protocol.GroupProtocol.Choice;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.JoinedAfter;
@@ -29,6 +28,7 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
@@ -210,14 +210,20 @@ final class HiddenFeedsTest {
     void onlyAReaderOfATopicDeclaresAGroupThereAndOnlyItsOwn() {
         List<KafkaOffset> starts = withOffsetsIn("wages").offsets();
         BraidClient stranger = holderOf("a", "other", Level.READ, "orders");
-        assertThat(isForbidden(stranger.groups().change("new", ticket -> new DeclareGroup("new", KafkaStart.DECLARED, starts, ticket))))
+        assertThat(isForbidden(stranger.groups()
+                        .change("new", ticket -> new DeclareGroup("new", KafkaStart.DECLARED, starts, ticket))))
                 .isTrue();
 
         BraidClient team = holderOf("b", "team", Level.READ, "wages");
-        assertThat(world.await(team.groups().declare("new", "wages", Start.latest())).group().owner()).isEqualTo("team");
+        assertThat(world.await(team.groups().declare("new", "wages", Start.latest()))
+                        .group()
+                        .owner())
+                .isEqualTo("team");
 
-        assertThat(isForbidden(stranger.groups().declare("new", "orders", Start.latest()))).isTrue();
-        assertThat(isForbidden(team.admin().setEarliest("wages", Earliest.KEPT))).isTrue();
+        assertThat(isForbidden(stranger.groups().declare("new", "orders", Start.latest())))
+                .isTrue();
+        assertThat(isForbidden(team.admin().setEarliest("wages", Earliest.KEPT)))
+                .isTrue();
     }
 
     @Test
@@ -227,7 +233,8 @@ final class HiddenFeedsTest {
         KafkaGroup declared = world.await(team.call(new ReadKafkaGroup("new")));
 
         KafkaGroup joined = new KafkaGroup(declared.revision(), List.of(), declared.offsets(), Bytes.utf8("state"));
-        KafkaGroup written = world.await(team.groups().change("new", ticket -> new WriteKafkaGroup("new", joined, ticket)));
+        KafkaGroup written =
+                world.await(team.groups().change("new", ticket -> new WriteKafkaGroup("new", joined, ticket)));
 
         assertThat(written.start()).isEqualTo(KafkaStart.DECLARED);
         assertThat(world.await(admin.groups().show("new")).group().owner()).isEqualTo("team");

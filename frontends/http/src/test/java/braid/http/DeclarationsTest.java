@@ -14,7 +14,8 @@ final class DeclarationsTest extends FrontendFixture {
         String latest = "{\"feed\": \"" + table + "\", \"start\": \"latest\"}";
         curl.post(changes, lines(0, 10)).ok();
 
-        assertThat(curl.post(group + "/declare", latest).ok().get("kind").asText()).isEqualTo("kafka");
+        assertThat(curl.post(group + "/declare", latest).ok().get("kind").asText())
+                .isEqualTo("kafka");
         curl.post(changes, lines(10, 13)).ok();
 
         assertThat(curl.get(group).ok().get("lag_changes").asInt()).isEqualTo(3);

@@ -1,32 +1,20 @@
 package braid.kafka;
 
-import static braid.kafka.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.kafka.StartOffsets.Past;
-import braid.kafka.StartOffsets.Start;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.protocol.GroupProtocol.GetGroupTicket;
-import braid.protocol.GroupProtocol.GroupTicket;
-import braid.protocol.GroupProtocol.KafkaDoubt;
-import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
-import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -37,10 +25,6 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -289,5 +273,4 @@ final class Commits {
     static TopicPartition partitionOf(KafkaOffset offset) {
         return new TopicPartition(offset.feed(), offset.stream());
     }
-
 }

@@ -15,28 +15,15 @@ import braid.protocol.GroupProtocol.KafkaDoubt;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
-import braid.protocol.KafkaChecks.DrawLine;
-import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
-import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
-import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
@@ -300,8 +287,8 @@ final class OffsetFetches {
                 .find(call.broker(), call.caller(), call.request().groupId())
                 .thenCompose(stored -> {
                     List<KafkaOffset> absent = starts.stream()
-                            .filter(start ->
-                                    stored.identityOf(Commits.partitionOf(start)).isEmpty())
+                            .filter(start -> stored.identityOf(Commits.partitionOf(start))
+                                    .isEmpty())
                             .toList();
                     return absent.isEmpty() || stored.group.phase() == Group.Phase.EMPTY
                             ? completedFuture(null)

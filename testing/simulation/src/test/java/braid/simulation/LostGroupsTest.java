@@ -162,12 +162,16 @@ final class LostGroupsTest extends Story {
     @Test
     void theDoctorAsksForTheAcceptanceUntilItIsMade() {
         loseAllOfShardOne();
-        assertThat(world.await(client.call(new Diagnose())).findings()).map(Finding::ailment).contains(Ailment.GROUPS_IN_DOUBT);
+        assertThat(world.await(client.call(new Diagnose())).findings())
+                .map(Finding::ailment)
+                .contains(Ailment.GROUPS_IN_DOUBT);
 
         world.await(client.admin().acceptNewGroups());
         pass(15);
 
-        assertThat(world.await(client.call(new Diagnose())).findings()).map(Finding::ailment).doesNotContain(Ailment.GROUPS_IN_DOUBT);
+        assertThat(world.await(client.call(new Diagnose())).findings())
+                .map(Finding::ailment)
+                .doesNotContain(Ailment.GROUPS_IN_DOUBT);
     }
 
     @Test
