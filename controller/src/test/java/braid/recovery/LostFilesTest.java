@@ -12,7 +12,6 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
-import braid.replication.StoredLog;
 import braid.shard.Command;
 import braid.testing.SimDisk;
 import braid.upkeep.UpkeepProtocol.GetPiece;

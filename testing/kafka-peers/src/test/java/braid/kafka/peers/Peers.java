@@ -158,7 +158,8 @@ abstract class Peers {
 
     /** Checks the promise that an open bug breaks. That is expected to fail. */
     static void expectToFail(Runnable promise) {
-        assertThrows(AssertionError.class, promise::run, "The bug seems to be fixed. Remove it from docs/known-issues.md.");
+        assertThrows(
+                AssertionError.class, promise::run, "The bug seems to be fixed. Remove it from docs/known-issues.md.");
     }
 
     /** Shortens the retention until every shard has trimmed a table that was written last. */
