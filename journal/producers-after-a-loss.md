@@ -16,7 +16,10 @@ A refusal now writes nothing. That removed the doubts after a loss, and the ques
 A mark that is newer than the last loss still vouches for its producer, so one that an earlier release had told goes on after an upgrade.
 
 **Which error.** On `INVALID_PRODUCER_EPOCH` Java's client takes a new epoch, and after 32,767 of them a new id, with no word. `PRODUCER_FENCED` ends the producer, but Kafka Streams takes it for a rebalance and keeps the producer.
-`CLUSTER_AUTHORIZATION_FAILED` ends both. Only the last was run: `ProducerRecoveryTest` has the real producer. Other clients keep their errors.
+Neither was run. An error of authorization should end both. `CLUSTER_AUTHORIZATION_FAILED` was built first, but the real client replaced its message with "The producer is not authorized".
+`TRANSACTIONAL_ID_AUTHORIZATION_FAILED` keeps the cause, and `ProducerRecoveryTest` checks that it ends the real producer. Streams was not run through a loss. Other clients keep their errors.
+
+After a forced recovery, real Java, librdkafka, sarama and kafkajs producers each failed all of 16 sends, and a new one of each saved all 16.
 
 **Cost.** Programs must make a new producer, also after a recovery that lost nothing.
 

@@ -17,6 +17,8 @@
 
 Only the chosen options were built. A table of an earlier release takes its rule from its old register at its first key.
 
+With real Java, librdkafka, sarama and kafkajs producers, each in turn first with 30 keys, the table learnt the right hash, the others had their misplaced keys refused, and no key was split.
+
 **Cost.** A program that uses a stock partitioner at first, and chooses partitions later, is refused until its table is set to `any`. Two stock partitioners within the first 24 keys still split keys; the doctor then names the table.
 
 A hashed table learns nothing, since different hashes are sound there. A declared hash replaces its guard of recent keys, and is exact.

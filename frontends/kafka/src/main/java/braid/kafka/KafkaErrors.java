@@ -72,7 +72,7 @@ final class KafkaErrors {
     static Errors ofWriting(BraidException why, Call<?> call) {
         Errors error = ofWriting(why);
         if (why.code() == ErrorCode.FENCED && call.isFromJava()) {
-            return Errors.CLUSTER_AUTHORIZATION_FAILED;
+            return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
         }
         return error == Errors.INVALID_PRODUCER_EPOCH && !call.isFromJava() && !call.isFromLibrdkafka()
                 ? Errors.UNKNOWN_SERVER_ERROR

@@ -35,6 +35,7 @@ class ProducerRecoveryTest {
                     writeOneEach(producers);
                 }
 
+                assertThat(java.endedBy).hasMessageContaining("make a new producer");
                 for (StockProducer producer : producers) {
                     assertThat(producer.failed).containsExactlyInAnyOrder(2, 3, 4, 5, 6, 7);
                     assertThat(producer.saved).containsExactlyInAnyOrder(0, 1);

@@ -39,6 +39,10 @@ abstract class StockProducer implements AutoCloseable {
     /** By value, the offsets that the client gives out as real. */
     final Map<Integer, Long> offsets = new ConcurrentHashMap<>();
 
+    /** Why the client refuses to send, if it does. */
+    @Nullable
+    Throwable endedBy;
+
     private int sent;
 
     /** Returns a table's values, having checked that those of each key rise. */
@@ -99,6 +103,7 @@ abstract class StockProducer implements AutoCloseable {
                             (failure == null ? saved : failed).add(value);
                         });
             } catch (KafkaException ended) {
+                endedBy = ended.getCause();
                 failed.add(value);
             }
         }

@@ -67,7 +67,7 @@ final class SimKafkaProducer {
 
         /** Returns what a producer from before a loss is answered. */
         Errors afterALoss() {
-            return this == JAVA ? Errors.CLUSTER_AUTHORIZATION_FAILED : fenced;
+            return this == JAVA ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED : fenced;
         }
 
         boolean pipelines() {

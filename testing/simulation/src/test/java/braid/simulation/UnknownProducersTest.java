@@ -33,7 +33,7 @@ final class UnknownProducersTest extends Story {
     @CsvSource({
         "'', UNKNOWN_SERVER_ERROR",
         "another-client, UNKNOWN_SERVER_ERROR",
-        "apache-kafka-java, CLUSTER_AUTHORIZATION_FAILED",
+        "apache-kafka-java, TRANSACTIONAL_ID_AUTHORIZATION_FAILED",
         "librdkafka, INVALID_PRODUCER_EPOCH",
         "confluent-kafka-python, INVALID_PRODUCER_EPOCH"
     })
