@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.protocol.SecurityProtocol.AdmitHost;
 import static braid.protocol.Arguments.require;
 
 import braid.host.tls.Secrets;
@@ -36,6 +37,11 @@ public final class Tokens {
         return client.admin()
                 .once(ticket -> new CreateToken(ticket, new Token(name, owner, Token.hashOf(secret), rights, false)))
                 .thenAccept(done -> {});
+    }
+
+    /** Lets a host's nodes join although the cluster does not know its certificate. A waiting node logs the hash to give. */
+    public CompletableFuture<Void> admitHost(String certificate) {
+        return client.call(new AdmitHost(certificate)).thenAccept(done -> {});
     }
 
     public CompletableFuture<List<Token>> list() {

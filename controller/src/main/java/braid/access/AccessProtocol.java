@@ -28,6 +28,15 @@ public final class AccessProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** A host that calls itself a node was turned away, since its certificate is not admitted. */
+    @Tag(1151)
+    record HostWaits(int node, String hash) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
     /** Fails unless the node now refuses the tokens with these hashes. */
     @Tag(1150)
     record ConfirmRevoked(List<String> hashes) implements Request<Done> {}

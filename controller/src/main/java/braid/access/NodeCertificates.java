@@ -1,5 +1,10 @@
 package braid.access;
 
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import braid.access.AccessProtocol.DeclareCertificate;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
@@ -20,12 +25,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ends the certificates of removed nodes. The catalog records those that each node has used, by the hash of their keys.
  * The nodes of a host share one, so it lasts for as long as it is any member's present one.
+ *
+ * <p>Once the catalog may lack the certificate of a removed node, any that it does not know waits for {@link HostAdmission}.
  */
 final class NodeCertificates {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCertificates.class);
+
     /** By node. The record outlasts the node. */
     private static final Kind<Used> USED = new Kind<>("certificates/", Used.class);
 
+    /** There is one, named by the empty string, from the first restore or recovery that may have lost a removal. */
+    private static final Kind<Incomplete> INCOMPLETE = new Kind<>("certificates-incomplete/", Incomplete.class);
+
     private static final int KEPT_A_NODE = 8;
+
+    /** A member that is linked already when its certificate comes into doubt has at least this long to declare it. */
+    private static final long GRACE_MICROS = 10_000_000;
+
+    private record Incomplete(int recoveries) {}
 
     /** The present one comes first. */
     private record Used(List<String> hashes) {}
@@ -34,17 +51,38 @@ final class NodeCertificates {
     private final Catalog catalog;
     private final Map<Link, String> shown = new LinkedHashMap<>();
     private final Map<String, Integer> removedHolders = new HashMap<>();
-    private boolean reviewDue;
+    private final HostAdmission admission;
+    private final String own;
 
-    NodeCertificates(NodeContext context) {
+    /** The members' certificates while others must be admitted, and otherwise none. */
+    private Set<String> trusted = Set.of();
+
+    private Set<Link> doubtedLastRound = Set.of();
+    private boolean reviewDue;
+    private boolean hasSaidThatItWaits;
+
+    NodeCertificates(NodeContext context, HostAdmission admission, String own) {
+        this.admission = admission;
+        this.own = own;
         this.context = context;
         this.catalog = context.catalog();
         removedHolders.putAll(findEnded());
         catalog.onChange(this::reviewSoon);
+        trusted = findTrusted();
+        catalog.onChange(() -> {
+            trusted = findTrusted();
+            turnAwayUnknown(link -> catalog.members().stream().noneMatch(member -> member.node() == link.node()));
+        });
+        context.loop().every(GRACE_MICROS, () -> {
+            turnAwayUnknown(doubtedLastRound::contains);
+            doubtedLastRound = Set.copyOf(unknownLinks());
+        });
     }
 
     /** Starts to record certificates, and sees to it that this node's is among them. */
-    void serve(Editor editor, String own) {
+    void serve(Editor editor) {
+        admission.serve(editor, this::mustWait);
+        editor.onLoss(draft -> draft.put(INCOMPLETE, "", new Incomplete(catalog.recoveries().size())));
         editor.serve(DeclareCertificate.class, declared -> editor.edit(draft -> record(draft, declared)));
         if (!own.isEmpty()) {
             Declaration.keep(
@@ -54,29 +92,62 @@ final class NodeCertificates {
         }
     }
 
-    /** Throws if a link that greets as a node has shown an ended certificate, and closes it if that ends later. */
+    /** Throws if a link that greets as a node has shown an ended or unadmitted certificate, and closes it if that comes to be so. */
     void admit(Link link, int node, String hash) {
         BraidException refusal = refusalOf(link, hash);
         if (refusal != null) {
             throw refusal;
         }
-        shown.put(link, hash);
-        link.onClosed(reason -> shown.remove(link));
-        if (!hash.isEmpty() && wasRemovedWithoutRecord(node)) {
-            context.loop().execute(() -> {
-                var unused = context.leaders().callOnce(new DeclareCertificate(node, hash));
-            });
+        if (mustWait(hash)) {
+            throw admission.turnAway(node, hash);
         }
+        shown.put(link, hash);
+        link.onClosed(reason -> {
+            shown.remove(link);
+            if (!hasSaidThatItWaits && HostAdmission.remedyFor(own).equals(reason.getMessage())) {
+                hasSaidThatItWaits = true;
+                LOG.warn("This node waits. {}", reason.getMessage());
+            }
+        });
     }
 
-    /** A member that has yet to declare its certificate may have the same, and could then never do so. */
-    private boolean wasRemovedWithoutRecord(int node) {
+    /** A node's link to itself shows no certificate. */
+    private boolean mustWait(String hash) {
+        return !trusted.isEmpty() && !hash.isEmpty() && !trusted.contains(hash) && !admission.isAdmitted(hash);
+    }
+
+    /** A node whose own certificate is new judges no other's, or nodes that all got new ones at once would elect no leader. */
+    private Set<String> findTrusted() {
+        if (catalog.get(INCOMPLETE, "") == null && !hasRemovalWithoutRecord()) {
+            return Set.of();
+        }
+        Set<String> known = catalog.members().stream().flatMap(member -> usedBy(member.node()).stream()).collect(Collectors.toSet());
+        return known.contains(own) ? known : Set.of();
+    }
+
+    /** While a member has yet to declare its certificate, the cluster may only just have been secured. */
+    private boolean hasRemovalWithoutRecord() {
         Schema.Retired retired = catalog.get(Schema.RETIRED, "");
         return retired != null
-                && retired.nodes().contains(node)
-                && usedBy(node).isEmpty()
-                && catalog.members().stream()
-                        .noneMatch(member -> usedBy(member.node()).isEmpty());
+                && retired.nodes().stream().anyMatch(node -> usedBy(node).isEmpty())
+                && catalog.members().stream().noneMatch(member -> usedBy(member.node()).isEmpty());
+    }
+
+    /** An ended certificate has its own refusal, which comes a little later. */
+    private List<Link> unknownLinks() {
+        if (trusted.isEmpty()) {
+            return List.of();
+        }
+        Set<String> ended = findEnded().keySet();
+        return shown.entrySet().stream()
+                .filter(each -> mustWait(each.getValue()) && !ended.contains(each.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The host is told why when it dials again. */
+    private void turnAwayUnknown(Predicate<Link> isDue) {
+        unknownLinks().stream().filter(isDue).forEach(Link::close);
     }
 
     private void record(Draft draft, DeclareCertificate declared) {

@@ -116,7 +116,7 @@ final class Rights {
                 AdminProtocol.Recover.class,
                 AdminProtocol.RecordRestore.class);
         forClusterAdmins(AdminProtocol.AcceptNewGroups.class);
-        forClusterAdmins(SecurityProtocol.CreateToken.class);
+        forClusterAdmins(SecurityProtocol.CreateToken.class, SecurityProtocol.AdmitHost.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
     }
 

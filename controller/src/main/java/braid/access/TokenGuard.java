@@ -1,5 +1,7 @@
 package braid.access;
 
+import braid.catalog.Catalog;
+import braid.protocol.SecurityProtocol.AdmitHost;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Link;
@@ -60,7 +62,7 @@ final class TokenGuard implements Access {
     private final Lease lease;
     private final NodeCertificates certificates;
     private final RecoveryPermit permit;
-    private final String certificate;
+    private final HostAdmission admission;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
 
     /** Links that are revoking their own token. */
@@ -71,8 +73,8 @@ final class TokenGuard implements Access {
     private TokenGuard(NodeContext context, Security security, Suspension suspension) {
         this.context = context;
         this.tokens = new TokenStore(context.catalog(), security, suspension);
-        this.certificate = security.certificate();
-        this.certificates = new NodeCertificates(context);
+        this.admission = new HostAdmission(context);
+        this.certificates = new NodeCertificates(context, admission, security.certificate());
         this.permit = new RecoveryPermit(context);
         this.suspension = suspension;
         this.rights = new Rights(context.catalog());
@@ -96,7 +98,7 @@ final class TokenGuard implements Access {
         revocations.serve(editor);
         tokens.serve(editor, revocations);
         tokens.declareFirst(context);
-        certificates.serve(editor, certificate);
+        certificates.serve(editor);
     }
 
     @Override
@@ -122,6 +124,11 @@ final class TokenGuard implements Access {
     @Override
     public @Nullable String suspension() {
         return suspension.describe();
+    }
+
+    @Override
+    public @Nullable String waitingHosts() {
+        return admission.describe();
     }
 
     @Override
@@ -229,14 +236,23 @@ final class TokenGuard implements Access {
         });
     }
 
-    /** A revoked admin must neither make itself a new token nor force a recovery, through a node whose copy of the catalog is behind. */
+    /** A revoked admin must neither make itself a new token, nor admit a host, nor force a recovery, through a node whose copy of the catalog is behind. */
     private CompletableFuture<?> confirm(Link link, Message request) {
         if (request instanceof Recover recover) {
+            requireNoWaitingHost(recover);
             return permit.require(clientOf(link).token, recover, confirmByCatalog(link));
         }
-        return request instanceof CreateToken || request instanceof RevokeToken
+        return request instanceof CreateToken || request instanceof RevokeToken || request instanceof AdmitHost
                 ? confirmByCatalog(link)
                 : completedFuture(null);
+    }
+
+    /** A host that a restore has forgotten may have the longest log of a shard. None can be admitted while the catalog is down. */
+    private void requireNoWaitingHost(Recover recover) {
+        String waiting = admission.describe();
+        if (waiting != null && recover.plan().stream().noneMatch(step -> step.shard() == Catalog.SHARD)) {
+            throw new BraidException(ErrorCode.CONFLICT, "The plan may lack the logs of some nodes. " + waiting);
+        }
     }
 
     private CompletableFuture<Void> confirmByCatalog(Link link) {

@@ -38,7 +38,7 @@ final class TokenStore {
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}");
     private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1,128}\\*?");
-    private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
+    static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
     private static final int MAX_RIGHTS = 256;
     private static final int MAX_BYTES = 512 << 10;
 

@@ -1,5 +1,7 @@
 package braid.control;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
@@ -67,11 +69,9 @@ final class Health {
     private ClusterStatus withOutage(ClusterStatus status) {
         String outage = context.dispatcher().outage();
         String problem = outage == null ? context.dispatcher().suspension() : "No client is served here. " + outage;
-        if (problem == null) {
-            return status;
-        }
-        List<String> problems = new ArrayList<>(status.problems());
-        problems.add(0, problem);
+        List<String> problems = Stream.concat(
+                        Stream.of(problem, context.dispatcher().waitingHosts()).filter(Objects::nonNull), status.problems().stream())
+                .toList();
         return new ClusterStatus(
                 status.cluster(),
                 status.available() && outage == null,

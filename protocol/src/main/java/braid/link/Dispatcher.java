@@ -32,6 +32,11 @@ public final class Dispatcher {
             return null;
         }
 
+        /** Returns which hosts must wait for an operator, and what ends that, or null. */
+        default @Nullable String waitingHosts() {
+            return null;
+        }
+
         default void deliver(Link link, Message message, Consumer<Message> handler) {
             handler.accept(message);
         }
@@ -79,6 +84,11 @@ public final class Dispatcher {
     /** See {@link Guard#suspension()}. */
     public @Nullable String suspension() {
         return guard.suspension();
+    }
+
+    /** See {@link Guard#waitingHosts()}. */
+    public @Nullable String waitingHosts() {
+        return guard.waitingHosts();
     }
 
     void greet(Link link, Hello hello) {

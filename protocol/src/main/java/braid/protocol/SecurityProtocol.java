@@ -8,7 +8,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** Tokens. Tags 230 to 249, and 1140 to 1149. A secret travels only in a greeting; these messages have its hash. All are safe to repeat. */
+/** Tokens and hosts. Tags 230 to 249, and 1140 to 1149. A secret travels only in a greeting; these messages have its hash. All are safe to repeat. */
 public final class SecurityProtocol implements Vocabulary.Protocol {
     /** Asks which token this connection has shown. */
     @Tag(230)
@@ -33,4 +33,8 @@ public final class SecurityProtocol implements Vocabulary.Protocol {
     /** The revocation is committed, but these nodes may still serve the token. A repeat of the request asks them again. */
     @Tag(1140)
     public record Revoked(List<Integer> unconfirmed) implements Message {}
+
+    /** An operator vouches for the host whose certificate's key has this hash. */
+    @Tag(1141)
+    public record AdmitHost(String certificate) implements Request<Done> {}
 }

@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
             RetireCommand.SafeToStop.class,
             RetireCommand.Drain.class,
             RetireCommand.Remove.class,
+            AdmitCommand.class,
         })
 final class NodeCommand {
     @Command(

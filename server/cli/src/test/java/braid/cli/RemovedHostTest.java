@@ -1,5 +1,7 @@
 package braid.cli;
 
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.LocalCluster;
@@ -50,6 +52,54 @@ final class RemovedHostTest {
                 Thread.sleep(100);
             }
         }
+    }
+
+    @Test
+    void afterARestoreAHostWithAnUnknownCertificateWaitsToBeAdmitted(@TempDir Path folder) throws Exception {
+        try (SecuredCluster cluster = new SecuredCluster(folder)) {
+            LocalCluster nodes = cluster.nodes;
+            nodes.add(1);
+            nodes.awaitMembers(List.of(3));
+            nodes.awaitReady();
+            List.of(0, 1, 2, 3).forEach(nodes::kill);
+            for (int node = 0; node < 4; node++) {
+                nodes.nameRestore(node, "second");
+            }
+            List.of(0, 1, 2).forEach(nodes::start);
+            String file = awaitIn(() -> problems(cluster), "accept-tokens-\\w+");
+            Files.writeString(nodes.folder().resolve("node0/data").resolve(file), "*");
+
+            nodes.wipeDisk(3);
+            set(nodes, "id", "4");
+            renewCertificate(nodes);
+            nodes.start(3);
+            String hash = awaitIn(() -> Files.readString(nodes.log(3)), "(?<=braid node admit )\\w+");
+            awaitIn(() -> problems(cluster), "node 4 with " + hash);
+            assertThat(members(cluster)).isEqualTo(4);
+
+            new Shell(nodes.address(0))
+                    .run("node", "admit", hash, "--ca", cluster.ca(), "--token-file", nodes.authority().firstToken())
+                    .succeeded();
+            awaitIn(() -> members(cluster) + " members", "5 members");
+            assertThat(problems(cluster)).doesNotContain(hash);
+        }
+    }
+
+    private static String awaitIn(Callable<String> text, String pattern) throws Exception {
+        long deadline = System.nanoTime() + SecuredCluster.PATIENCE.toNanos();
+        while (true) {
+            String now = text.call();
+            Matcher found = Pattern.compile(pattern).matcher(now);
+            if (found.find()) {
+                return found.group();
+            }
+            assertThat(deadline - System.nanoTime()).as("time left for %s in %s", pattern, now).isPositive();
+            Thread.sleep(100);
+        }
+    }
+
+    private static String problems(SecuredCluster cluster) {
+        return cluster.admin.await(cluster.admin.admin().status()).problems().toString();
     }
 
     private static void awaitRefusal(SecuredCluster cluster, int count) throws IOException, InterruptedException {
