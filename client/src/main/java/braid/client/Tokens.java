@@ -1,6 +1,5 @@
 package braid.client;
 
-import braid.protocol.SecurityProtocol.AdmitHost;
 import static braid.protocol.Arguments.require;
 
 import braid.host.tls.Secrets;
@@ -8,6 +7,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Right;
 import braid.model.Token;
+import braid.protocol.SecurityProtocol.AdmitHost;
 import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.ListTokens;
 import braid.protocol.SecurityProtocol.RevokeToken;

@@ -97,7 +97,9 @@ final class HostAdmission {
     }
 
     private void admit(Draft draft, String hash) {
-        require(TokenStore.HASH.matcher(hash).matches(), "A certificate's hash has 64 hexadecimal digits. Copy it from the log of the node that waits.");
+        require(
+                TokenStore.HASH.matcher(hash).matches(),
+                "A certificate's hash has 64 hexadecimal digits. Copy it from the log of the node that waits.");
         draft.put(ADMITTED, hash, new Admitted(hash));
         if (catalog.get(WAITING, hash) != null) {
             draft.remove(WAITING, hash);
@@ -106,7 +108,9 @@ final class HostAdmission {
 
     private CompletableFuture<?> forgetSilent(Editor editor) {
         heardAt.values().removeIf(heard -> context.loop().nowMicros() - heard > SILENCE_MICROS);
-        List<HostWaits> silent = waiting().stream().filter(host -> !heardAt.containsKey(host.hash())).toList();
+        List<HostWaits> silent = waiting().stream()
+                .filter(host -> !heardAt.containsKey(host.hash()))
+                .toList();
         return silent.isEmpty()
                 ? completedFuture(null)
                 : editor.edit(draft -> silent.forEach(host -> draft.remove(WAITING, host.hash())));

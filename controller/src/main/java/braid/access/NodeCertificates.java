@@ -1,10 +1,5 @@
 package braid.access;
 
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import braid.access.AccessProtocol.DeclareCertificate;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
@@ -19,8 +14,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends the certificates of removed nodes. The catalog records those that each node has used, by the hash of their keys.
@@ -82,7 +82,8 @@ final class NodeCertificates {
     /** Starts to record certificates, and sees to it that this node's is among them. */
     void serve(Editor editor) {
         admission.serve(editor, this::mustWait);
-        editor.onLoss(draft -> draft.put(INCOMPLETE, "", new Incomplete(catalog.recoveries().size())));
+        editor.onLoss(draft ->
+                draft.put(INCOMPLETE, "", new Incomplete(catalog.recoveries().size())));
         editor.serve(DeclareCertificate.class, declared -> editor.edit(draft -> record(draft, declared)));
         if (!own.isEmpty()) {
             Declaration.keep(
@@ -121,7 +122,9 @@ final class NodeCertificates {
         if (catalog.get(INCOMPLETE, "") == null && !hasRemovalWithoutRecord()) {
             return Set.of();
         }
-        Set<String> known = catalog.members().stream().flatMap(member -> usedBy(member.node()).stream()).collect(Collectors.toSet());
+        Set<String> known = catalog.members().stream()
+                .flatMap(member -> usedBy(member.node()).stream())
+                .collect(Collectors.toSet());
         return known.contains(own) ? known : Set.of();
     }
 
@@ -130,7 +133,8 @@ final class NodeCertificates {
         Schema.Retired retired = catalog.get(Schema.RETIRED, "");
         return retired != null
                 && retired.nodes().stream().anyMatch(node -> usedBy(node).isEmpty())
-                && catalog.members().stream().noneMatch(member -> usedBy(member.node()).isEmpty());
+                && catalog.members().stream()
+                        .noneMatch(member -> usedBy(member.node()).isEmpty());
     }
 
     /** An ended certificate has its own refusal, which comes a little later. */

@@ -1,9 +1,8 @@
 package braid.access;
 
-import braid.catalog.Catalog;
-import braid.protocol.SecurityProtocol.AdmitHost;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
@@ -28,6 +27,7 @@ import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
+import braid.protocol.SecurityProtocol.AdmitHost;
 import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.Identity;
 import braid.protocol.SecurityProtocol.RevokeToken;

@@ -1,7 +1,5 @@
 package braid.control;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
@@ -15,9 +13,10 @@ import braid.placement.Assessment;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.GetStatus;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers how the cluster is. Each answer comes from a survey that began after the question, and many can share one. */
@@ -70,7 +69,8 @@ final class Health {
         String outage = context.dispatcher().outage();
         String problem = outage == null ? context.dispatcher().suspension() : "No client is served here. " + outage;
         List<String> problems = Stream.concat(
-                        Stream.of(problem, context.dispatcher().waitingHosts()).filter(Objects::nonNull), status.problems().stream())
+                        Stream.of(problem, context.dispatcher().waitingHosts()).filter(Objects::nonNull),
+                        status.problems().stream())
                 .toList();
         return new ClusterStatus(
                 status.cluster(),

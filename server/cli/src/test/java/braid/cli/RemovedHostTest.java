@@ -1,7 +1,5 @@
 package braid.cli;
 
-import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.LocalCluster;
@@ -9,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +78,14 @@ final class RemovedHostTest {
             assertThat(members(cluster)).isEqualTo(4);
 
             new Shell(nodes.address(0))
-                    .run("node", "admit", hash, "--ca", cluster.ca(), "--token-file", nodes.authority().firstToken())
+                    .run(
+                            "node",
+                            "admit",
+                            hash,
+                            "--ca",
+                            cluster.ca(),
+                            "--token-file",
+                            nodes.authority().firstToken())
                     .succeeded();
             awaitIn(() -> members(cluster) + " members", "5 members");
             assertThat(problems(cluster)).doesNotContain(hash);
@@ -93,7 +100,9 @@ final class RemovedHostTest {
             if (found.find()) {
                 return found.group();
             }
-            assertThat(deadline - System.nanoTime()).as("time left for %s in %s", pattern, now).isPositive();
+            assertThat(deadline - System.nanoTime())
+                    .as("time left for %s in %s", pattern, now)
+                    .isPositive();
             Thread.sleep(100);
         }
     }

@@ -1,18 +1,7 @@
 package braid.simulation;
 
-import braid.shard.Anchor;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import braid.testing.SimDisk;
-import braid.wire.Bytes;
-import braid.protocol.AdminProtocol.NodeStatus;
-import braid.protocol.AdminProtocol.Recover;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.access.Security;
 import braid.client.BraidClient;
@@ -20,17 +9,27 @@ import braid.config.NodeConfig;
 import braid.link.LinkProtocol.Hello;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.Recover;
+import braid.shard.Anchor;
+import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
+import braid.wire.Bytes;
 import braid.wire.Envelope;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog that may lack the certificate of a removed host lets no unknown one in without an operator. */
 class ForgottenRemovalTest {
@@ -98,7 +97,8 @@ class ForgottenRemovalTest {
         start(5, NEWCOMER);
         assertThat(members()).containsExactly(0, 1, 2);
         assertThat(problems()).contains(LEAVER, NEWCOMER, "braid node admit");
-        assertThatThrownBy(() -> world.await(client.tokens().admitHost("5"))).hasMessageContaining("64 hexadecimal digits");
+        assertThatThrownBy(() -> world.await(client.tokens().admitHost("5")))
+                .hasMessageContaining("64 hexadecimal digits");
 
         world.await(client.tokens().admitHost(NEWCOMER));
         world.runFor(Duration.ofSeconds(30));
@@ -117,7 +117,9 @@ class ForgottenRemovalTest {
         world.runFor(Duration.ofSeconds(25));
 
         assertThat(problems()).contains(LEAVER);
-        assertThat(world.await(client.admin().status()).nodes()).filteredOn(NodeStatus::up).hasSize(3);
+        assertThat(world.await(client.admin().status()).nodes())
+                .filteredOn(NodeStatus::up)
+                .hasSize(3);
     }
 
     @ParameterizedTest
@@ -139,7 +141,8 @@ class ForgottenRemovalTest {
     void noShardIsRecoveredWhileAHostWaitsWhoseLogsThePlanMayLack() throws IOException {
         world.await(client.admin().removeByForce(3));
         start(4, LEAVER);
-        assertThatThrownBy(() -> world.await(client.call(new Recover(List.of())))).hasMessageContaining("may lack the logs");
+        assertThatThrownBy(() -> world.await(client.call(new Recover(List.of()))))
+                .hasMessageContaining("may lack the logs");
 
         world.host("db4").kill();
         world.runFor(Duration.ofSeconds(25));
@@ -148,11 +151,16 @@ class ForgottenRemovalTest {
     }
 
     private List<SimDisk.Image> backUp() {
-        return IntStream.range(0, 3).mapToObj(node -> world.host("db" + node).disk().copy()).toList();
+        return IntStream.range(0, 3)
+                .mapToObj(node -> world.host("db" + node).disk().copy())
+                .toList();
     }
 
     private void restore(List<SimDisk.Image> backup, IntFunction<String> certificate) throws IOException {
-        IntStream.range(0, 4).mapToObj(node -> world.host("db" + node)).filter(SimHost::isUp).forEach(SimHost::kill);
+        IntStream.range(0, 4)
+                .mapToObj(node -> world.host("db" + node))
+                .filter(SimHost::isUp)
+                .forEach(SimHost::kill);
         for (int node = 0; node < 3; node++) {
             SimHost host = world.host("db" + node);
             host.disk().copyIn(backup.get(node));
@@ -180,14 +188,17 @@ class ForgottenRemovalTest {
     }
 
     private List<Integer> members() {
-        return world.await(client.admin().status()).nodes().stream().map(NodeStatus::id).toList();
+        return world.await(client.admin().status()).nodes().stream()
+                .map(NodeStatus::id)
+                .toList();
     }
 
     private void start(int node, String certificate) throws IOException {
         SimHost host = world.host("db" + node);
         String address = host.name() + ":1";
         certificates.put(node, certificate);
-        host.onFailure(stop -> assertThat(node).as("the node that stopped with %s", stop).isEqualTo(3));
+        host.onFailure(stop ->
+                assertThat(node).as("the node that stopped with %s", stop).isEqualTo(3));
         Node.start(
                 host,
                 new NodeConfig(
