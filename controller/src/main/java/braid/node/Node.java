@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     private final NodeContext context;
-    private final CatalogCopy catalog;
     private final Router router;
     private final Shards shards;
     private final Access access;
@@ -63,7 +62,6 @@ public final class Node {
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
-        this.catalog = catalog;
         Links links = new Links(
                 loop,
                 host.network(),
