@@ -20,6 +20,8 @@ public interface LostChanges {
     String UNNAMED = "#";
 
     /**
+     * What a lost file holds.
+     *
      * @param lastTerm with {@code lastIndex}, where the replica's log ended. Of two logs of one era, the one that ends later is the better.
      * @param lastRecovery the checksum of the last recovery or restore that the node had heard of, or 0
      * @param records for the catalog, a line for each table, feed, token, revocation and setting that the cluster lacks
@@ -35,7 +37,7 @@ public interface LostChanges {
     /** A table's changes after a stamp, through which the cluster is proven to have them. */
     record TablePart(int id, String name, long keptThrough) {}
 
-    /** @param termId the random id of the term that saved the piece, which tells it from another history's in the same place */
+    /** A piece and the random id of the term that saved it, which tells it from another history's in the same place. */
     record TermPiece(int termId, Piece piece) {}
 
     /** One change. */
