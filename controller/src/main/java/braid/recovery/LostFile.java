@@ -38,7 +38,7 @@ public record LostFile(Disk disk, String name, Contents contents) implements Los
         Map<Integer, TablePart> tables =
                 contents.tables().stream().filter(wanted).collect(Collectors.toMap(TablePart::id, table -> table));
         try (Disk.File file = disk.open(name)) {
-            long at = FRAME_HEADER_BYTES + frameAt(file, name, 0).length();
+            long at = (long) FRAME_HEADER_BYTES + frameAt(file, name, 0).length();
             for (Bytes frame = frameAt(file, name, at); frame.length() > 0; frame = frameAt(file, name, at)) {
                 TermPiece each = Records.decode(TermPiece.class, frame);
                 TablePart table = tables.get(PartitionIds.table(each.piece().partition()));
