@@ -80,6 +80,6 @@ The same two runs leave three more faults. `UnnamedRollbackTest` shows each.
 | An HTTP worker from before S that has committed every page | Read on by its id alone | It is not told of the lost changes that it has processed. It skips none. |
 | The retention in S | Apply, or disks fill after each power cut | It trims what a later raise would have kept. |
 
-A new id with each answer would tell the first two, but programs that follow the manual keep their first.
+A new id with each answer would tell the first two, but programs that follow the manual keep their first. It was [built later](renewed-ids.md).
 
 What tells the runs apart must come from outside S: the operator's name for the restore, or `data.snapshots`.

@@ -1,6 +1,6 @@
 # An HTTP worker that named its start was told to name one
 
-**Found by** seed 65014898 on the final code, in the last half hour. It is **open**, and no fix was tried.
+**Found by** seed 65014898 on the final code, in the last half hour. It was [fixed later](../renewed-ids.md#a-join-that-makes-its-group).
 
 **How it showed.** During a forced recovery a worker's join, with `from`, got a final `NOT_FOUND`: the group "must say where it starts". The run ended there, so it shows nothing about what would have followed.
 

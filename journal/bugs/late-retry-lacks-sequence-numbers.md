@@ -1,6 +1,6 @@
 # A wide HTTP write's late retry gets a null `sequence`
 
-**Found by** a reading of the manual (DC28). It is **still open**.
+**Found by** a reading of the manual (DC28). It was [closed by another answer](../renewed-ids.md#a-retry-whose-sequence-numbers-are-gone).
 
 **How it showed.** In the simulation, a request wrote 10,000 keys, 140 other writers did the same, and all of it expired. The retry got 200, was not saved again, and had no sequence numbers.
 
@@ -12,4 +12,4 @@
 two checkpoints grew to 10 and 18 MB. That trades a missing number for a heap that writers can fill, so it was dropped. A higher bound only moves the trigger.
 Receipts in files of their own would close it, but need a stored format, with copies and repair. That was not tried.
 
-**Test.** `LateRetryTest`, which is expected to fail.
+**Test.** `LateRetryTest`.

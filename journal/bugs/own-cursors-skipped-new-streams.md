@@ -21,3 +21,5 @@ An independent test of clients resized a stopped copy's feed from 4 streams to 2
 
 Now only growth past the number of streams at the saved cursor counts, and the advice deletes only cursors that were first saved after the group's start. The test is `OwnCursorsTest.orHasOnlyGrownBack`.
 A copy that was stopped between the two resizes is still refused, since it may never have had the upper streams.
+
+[One rule](../ambiguous-starts.md#a-copy-with-its-own-cursors-under-a-later-group) has since replaced this check.

@@ -29,3 +29,5 @@ On three real nodes the tester's case was interrupted by an outage, and again by
 A resumed put saves lines without a key again, and `--outdated save` all lines of a key that another has changed [since the first try](resumed-save-repeated-changes.md).
 
 **Still open.** `InterruptedSalvageTest.aResumedPutKeepsAnEqualValueOfAWriterThatWasNotPaused` shows the unpaused writer on a real node, and is expected to fail: the resumed put saves the key's later lines over its value.
+
+[Ids in a header](../salvaged-ids.md) have since replaced this fix, and closed what it left.

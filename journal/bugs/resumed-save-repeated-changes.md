@@ -14,3 +14,5 @@
 If a writer is not paused between the tries, against the manual, `save` repeats the lines of the keys that it wrote.
 
 **Still open.** `InterruptedSalvageTest.aResumedSaveRepeatsNoLineOfAKeyThatSuchAWriterHasChanged` shows a key that another writer changes between the tries, and is expected to fail.
+
+[Ids in a header](../salvaged-ids.md) have since replaced this fix, and closed what it left.

@@ -17,3 +17,5 @@ Refusing only if the later recovery kept less was not built. That recovery may a
 
 **Tests.** `SalvageCommandTest.aSalvageFromBeforeTheLastRecoveryIsRefused` fails without the refusal.
 On four real nodes the tester's case was refused with `skip` and with `save`, and read v1, v2, v3 once the advice was followed. Its control was not refused for this (1 run each).
+
+[Ids in a header](../salvaged-ids.md) have since replaced this fix, and closed what it left.

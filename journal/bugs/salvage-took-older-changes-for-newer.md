@@ -20,3 +20,5 @@ On real nodes all three cases were refused, and ended on the last acknowledged v
 **Left.** If the survivor's clock was ahead by more than the lost writes took, its uncommitted write still looks newer. It is then refused only if a retry of it was salvaged.
 
 That case was not reproduced, and is not listed. With made-up lines it has the very input of a newer write, so a test needs a real recovery under a fast clock.
+
+[Ids in a header](../salvaged-ids.md) have since replaced this fix, and closed what it left.

@@ -77,6 +77,7 @@ final class SalvageFilter {
     private boolean hasExpired;
     private @Nullable Cursor readThrough;
     private int nextLine;
+    private long repeats;
     private long skipped;
     private long savedTwice;
 
@@ -161,6 +162,7 @@ final class SalvageFilter {
         }
         int line = nextLine++;
         if (present.get(line)) {
+            repeats++;
             return false;
         }
         boolean isWanted = switch (obstacleTo(line)) {
@@ -173,9 +175,9 @@ final class SalvageFilter {
     }
 
     void report(PrintStream out) {
-        if (present.cardinality() + skipped > 0) {
+        if (repeats + skipped > 0) {
             out.println("Left out %s that the table has, and skipped %d."
-                    .formatted(Words.count(present.cardinality(), "change"), skipped));
+                    .formatted(Words.count(repeats, "change"), skipped));
         }
     }
 

@@ -140,9 +140,9 @@ class InterruptedSalvageTest {
     @Test
     void aResumedPutRepeatsNoLineWithoutAKey() throws IOException {
         lost = List.of("=keyless", "=keyless");
-        put(0, 1).succeeded();
+        assertThat(put(0, 1).err()).isEmpty();
 
-        put(0, 2).succeeded();
+        assertThat(put(0, 2).err()).contains("Left out 1 change that the table has");
 
         assertThat(read()).containsExactly("n=newer", "=keyless", "=keyless");
     }

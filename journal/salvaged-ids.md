@@ -1,0 +1,37 @@
+# A salvaged change carries its id
+
+**The problem.** A `put` of a salvage could not tell its own earlier saves from other writers' changes, so it matched values, and asked for a stamp with `--resume`.
+Four fixes later it still saved lines without a key twice, overwrote another writer's equal value, and repeated a changed key's lines. It also ordered the two histories by their
+stamps, so under a fast clock `--outdated skip` dropped acknowledged changes. `InterruptedSalvageTest` had the first three as expected failures.
+
+**The decision.** Each change is saved with the header `braid.salvaged`, which has its shard, term id, stamp, partition and sequence. The table then says exactly which lines it has,
+from any folder, and running the command again is the resume. The header had [lost earlier](bugs/repeated-put-skipped-salvaged-changes.md) because the changes would no longer be as they were.
+That is a smaller cost than a guess.
+
+Every other change of a salvaged key is in one of three parts of its shard's log. No stamp of one history is compared with one of the other.
+
+| The change is | So it is | The operator says |
+| --- | --- | --- |
+| Up to the point where the histories parted, or where a later recovery cut the log | Older | Nothing |
+| After the first entry of the shard's present era | Newer | `--outdated` |
+| Between the two, from another salvage, or perhaps expired | Of unknown order | `--doubtful` |
+
+The node gives both stamps (`RecoveredSpans`). So a salvage from before a later recovery is no longer refused.
+
+| Option that lost (none was built) | Why |
+| --- | --- |
+| Call every change without an id newer, with one option | That was the plan. But the survivor's uncommitted write has no id either, so `skip` would again drop the acknowledged changes after it. |
+| Call the middle part older | After a second recovery it holds the acknowledged writes of a whole era. |
+| Refuse for good once the span has expired | A salvage that is older than the retention could never be saved. |
+| Trust the id alone | A program that copies headers from one change to the next would hide a lost change. So the key and the value must agree too. |
+| Wait 32 s, the longest life of a write, for a killed put | Every put would pay for a slow link. It waits 1 s, and reports a line that it then finds twice. |
+
+**What failed.** The first version kept one state for each key. In a pinned table a key can lie in two partitions, which are saved side by side, and the last check took that for a key that was set back.
+`SalvageCommandTest` met the race. The state is now for each key and partition.
+
+**Cost.** A second of waiting, a second read of what was saved, and about 50 bytes a change. A pipe is refused, also with `--outdated save`.
+
+**Left.** Braid has no conditional write, so a write between the comparison and the saving is still replaced. `put` now fails and names those keys, and does so on every run until they are written again.
+A write that was retried across the recovery is in both histories under two ids.
+
+**Tests.** `InterruptedSalvageTest` interrupts a seeded file of two values and thirty keys, beside a writer of the same values, and expects the table exactly. `DoubtfulSalvageTest` has a real recovery.
