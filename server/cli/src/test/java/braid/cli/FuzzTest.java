@@ -184,13 +184,15 @@ class FuzzTest extends SmallHeapFixture {
         Feed prefixed = client.await(client.admin().createFeed("prefixed", List.of(TABLE), List.of("a/"), 2));
         client.await(client.writer().put(TABLE, "a/key", "value"));
         Set<Class<?>> stored = ConcurrentHashMap.newKeySet();
+        List<Class<?>> required = List.of(Advance.class, Join.class, WriteKafkaGroup.class, CreateTable.class);
         Set<String> names = ConcurrentHashMap.newKeySet();
         Located start = latest();
         inParallel((mutator, node) -> {
             NativeRequests requests =
                     new NativeRequests(mutator, mutator.oneOf(List.of(table, prefixed)), start.stamp());
             requests.learnFrom(start);
-            for (int round = 0; round < 3 * ROUNDS; round++) {
+            // Only about one Advance in forty is sound enough to be stored, and any new field changes the draws.
+            for (int round = 0; round < (stored.containsAll(required) ? 3 : 30) * ROUNDS; round++) {
                 String name = "stored-" + Long.toHexString(mutator.random.nextLong());
                 names.add(name);
                 List<Class<?>> ofGroup =
@@ -204,7 +206,7 @@ class FuzzTest extends SmallHeapFixture {
                 }
             }
         });
-        assertThat(stored).contains(Advance.class, Join.class, WriteKafkaGroup.class, CreateTable.class);
+        assertThat(stored).containsAll(required);
 
         listEverything();
         restartAll();
