@@ -237,7 +237,7 @@ public final class Admin {
         return once(ticket -> new RemoveNode(ticket, node)).thenAccept(done -> {});
     }
 
-    /** Does the same even to a node that awaits a salvage, or to an id that the catalog does not know, as after a restore. */
+    /** Does the same even to a node that has lost changes, or to an id that the catalog does not know, as after a restore. */
     public CompletableFuture<Void> removeByForce(int node) {
         return once(ticket -> new RemoveNode(ticket, node, true)).thenAccept(done -> {});
     }

@@ -3,6 +3,7 @@ package braid.metadata;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
+import braid.metadata.ControlProtocol.Losses;
 import braid.metadata.ControlProtocol.Report;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
@@ -111,16 +112,14 @@ public final class Census {
                 .toList();
     }
 
-    public List<String> lostFilesOf(int node) {
+    public Losses lossesOf(int node) {
         Report report = reports.get(node);
-        return report == null ? List.of() : report.losses().files();
+        return report == null ? Losses.NONE : report.losses();
     }
 
     /** Returns whether a node must keep a left-out replica, for want of a lost file. Its replica of the catalog may wait for any such. */
     public boolean isStuckAside(int node, int shard) {
-        Report report = reports.get(node);
-        return report != null
-                && report.losses().unsaved().stream().anyMatch(each -> each == shard || shard == Catalog.SHARD);
+        return lossesOf(node).unsaved().stream().anyMatch(each -> each == shard || shard == Catalog.SHARD);
     }
 
     public boolean isLed(int shard) {

@@ -97,9 +97,12 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * What a node keeps of what the cluster has lost.
      *
      * @param files the names of its lost files
-     * @param unsaved the left-out shards for which it cannot write one, and {@code obstacle} what to do about that
+     * @param setAside the shards of its left-out replicas, which may have more
+     * @param unsaved those of them for which it cannot write a file, and {@code obstacle} what to do about that
      */
-    public record Losses(List<String> files, List<Integer> unsaved, String obstacle) {}
+    public record Losses(List<String> files, List<Integer> setAside, List<Integer> unsaved, String obstacle) {
+        public static final Losses NONE = new Losses(List.of(), List.of(), List.of(), "");
+    }
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -152,6 +152,9 @@ public final class Assessment {
             problems.add(LOST_CHANGES
                     + "node %d, which sets %s aside until it can save them in a file. %s"
                             .formatted(node, Words.shards(losses.unsaved()), losses.obstacle()));
+        } else if (!losses.setAside().isEmpty()) {
+            problems.add("Node %d has set %s aside, and is yet to save what the cluster lacks there."
+                    .formatted(node, Words.shards(losses.setAside())));
         }
     }
 

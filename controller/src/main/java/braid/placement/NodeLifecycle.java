@@ -109,8 +109,13 @@ public final class NodeLifecycle {
                         "Without node %d, too few would be left to hold replicas, since the nodes %s are down. Start them, or add a node first."
                                 .formatted(node, down));
             }
-            if (guardsLostFiles && !census.lostFilesOf(node).isEmpty()) {
+            if (guardsLostFiles && !census.lossesOf(node).files().isEmpty()) {
                 throw stillToSalvage(node);
+            } else if (guardsLostFiles && !census.lossesOf(node).setAside().isEmpty()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Node %d may have changes that a forced recovery lost. See 'braid cluster status', or add --force."
+                                .formatted(node));
             }
         });
     }

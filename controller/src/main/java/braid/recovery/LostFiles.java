@@ -63,6 +63,7 @@ public final class LostFiles {
     private final Map<Integer, String> failures = new TreeMap<>();
 
     private List<String> listed;
+    private List<Integer> setAside = List.of();
     private boolean listing;
     private long restUntilMicros = Long.MIN_VALUE;
 
@@ -90,17 +91,19 @@ public final class LostFiles {
     public Losses losses() {
         return new Losses(
                 listed,
+                setAside,
                 List.copyOf(failures.keySet()),
                 failures.values().stream().findFirst().orElse(""));
     }
 
-    /** Forgets why a replica could not be saved, once it is no longer left out. */
-    void forgetFailuresExcept(List<Integer> leftOut) {
+    /** Takes the shards of the replicas that are left out now. */
+    void onLeftOut(List<Integer> leftOut) {
+        setAside = leftOut;
         failures.keySet().retainAll(leftOut);
     }
 
     /** Returns this node's log of the catalog, held against its copy of the present one. */
-    LeftOutCatalog ownCatalog() {
+    private LeftOutCatalog ownCatalog() {
         return new LeftOutCatalog(
                 requireNonNull(shards.get(Catalog.SHARD)).loggedRegisters(""), catalog.factsAfter(Edition.NONE));
     }

@@ -100,12 +100,11 @@ public final class ReplicaDisposer {
     }
 
     private BraidException withLostFiles(BraidException refusal) {
-        return lostFiles.losses().files().isEmpty()
+        return lostFiles.losses().files().isEmpty() && leftOut().isEmpty()
                 ? refusal
                 : new BraidException(
                         refusal.code(),
-                        refusal.getMessage() + " Its files " + LostFiles.PREFIX
-                                + "* have what a forced recovery lost: see 'braid node salvage'.");
+                        refusal.getMessage() + " Its folder may have what a forced recovery lost: see 'braid node salvage'.");
     }
 
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
@@ -129,7 +128,7 @@ public final class ReplicaDisposer {
     }
 
     private void look() {
-        lostFiles.forgetFailuresExcept(
+        lostFiles.onLeftOut(
                 leftOut().stream().map(ReplicaStatus::shard).toList());
         if (asking && (freeing || !replicas.isDiskFull())) {
             return;

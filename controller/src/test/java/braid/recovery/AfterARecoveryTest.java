@@ -46,6 +46,19 @@ class AfterARecoveryTest {
     }
 
     @Test
+    void aNodeThatHasYetToCompareItsReplicasIsNamedAndNotRemoved() {
+        cluster.start(3);
+        cluster.start(4);
+        cluster.runFor(10_000);
+        ReturningNodes.preventComparisons(cluster);
+        cluster.start(1);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.startsWith("Node 1 has set "));
+        assertThat(cluster.refusal(admin.remove(1))).hasMessageContaining("forced recovery");
+    }
+
+    @Test
     void singleCopiesAreReportedEvenOnceTheOtherNodesCountAsLost() {
         for (int millis : new int[] {5_000, 60_000}) {
             cluster.runFor(millis);
