@@ -104,7 +104,8 @@ public final class ReplicaDisposer {
                 ? refusal
                 : new BraidException(
                         refusal.code(),
-                        refusal.getMessage() + " Its folder may have what a forced recovery lost: see 'braid node salvage'.");
+                        refusal.getMessage()
+                                + " Its folder may have what a forced recovery lost: see 'braid node salvage'.");
     }
 
     /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
@@ -128,8 +129,7 @@ public final class ReplicaDisposer {
     }
 
     private void look() {
-        lostFiles.onLeftOut(
-                leftOut().stream().map(ReplicaStatus::shard).toList());
+        lostFiles.onLeftOut(leftOut().stream().map(ReplicaStatus::shard).toList());
         if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
