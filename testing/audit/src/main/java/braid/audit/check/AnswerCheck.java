@@ -22,7 +22,8 @@ final class AnswerCheck {
     private static final String FORGOTTEN = "WRITER_FORGOTTEN";
 
     /** The same error, as librdkafka and Kafka's Java client name it. */
-    private static final Pattern FORGOTTEN_PRODUCER = Pattern.compile("INVALID_PRODUCER_EPOCH|restored or recovered by force since this producer began");
+    private static final Pattern FORGOTTEN_PRODUCER =
+            Pattern.compile("INVALID_PRODUCER_EPOCH|restored or recovered by force since this producer began");
 
     private final RecordedHistory history;
     private final Verdict verdict;

@@ -58,7 +58,15 @@ final class AuditRun {
     void define() throws IOException, InterruptedException {
         List<String> tables = List.of(scene.tables.get(0), scene.tables.get(1), scene.feed + "-idle");
         http.post("/v1/tables", Map.of("name", tables.get(0), "partitions", Scene.PARTITIONS));
-        createWithTopic("/v1/tables", Map.of("name", tables.get(1), "partitions", Scene.PARTITIONS, "partition_by", "prefix:" + Scene.DELIMITER));
+        createWithTopic(
+                "/v1/tables",
+                Map.of(
+                        "name",
+                        tables.get(1),
+                        "partitions",
+                        Scene.PARTITIONS,
+                        "partition_by",
+                        "prefix:" + Scene.DELIMITER));
         http.post("/v1/tables", Map.of("name", tables.get(2), "partitions", IDLE_PARTITIONS));
         http.post(
                 "/v1/feeds",
