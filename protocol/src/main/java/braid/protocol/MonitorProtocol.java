@@ -180,6 +180,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         PARTITIONER_UNKNOWN,
         HELD_BACK,
         TOKENS_SUSPENDED,
+        HOSTS_WAIT,
         DISK_HUNG,
         LOST_CHANGES,
         ROLLED_BACK,

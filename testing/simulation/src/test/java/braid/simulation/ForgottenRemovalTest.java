@@ -1,5 +1,8 @@
 package braid.simulation;
 
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,6 +100,7 @@ class ForgottenRemovalTest {
         start(5, NEWCOMER);
         assertThat(members()).containsExactly(0, 1, 2);
         assertThat(problems()).contains(LEAVER, NEWCOMER, "braid node admit");
+        assertThat(world.await(client.call(new Diagnose())).findings()).map(Finding::ailment).contains(Ailment.HOSTS_WAIT);
         assertThatThrownBy(() -> world.await(client.tokens().admitHost("5")))
                 .hasMessageContaining("64 hexadecimal digits");
 
