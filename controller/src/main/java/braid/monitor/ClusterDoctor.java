@@ -59,7 +59,11 @@ final class ClusterDoctor {
     }
 
     static List<Finding> examine(
-            ClusterStatus status, HealthSample sighting, Catalog catalog, @Nullable String suspension, @Nullable String waitingHosts) {
+            ClusterStatus status,
+            HealthSample sighting,
+            Catalog catalog,
+            @Nullable String suspension,
+            @Nullable String waitingHosts) {
         ClusterDoctor doctor = new ClusterDoctor(status);
         if (suspension != null) {
             doctor.add(
@@ -70,7 +74,12 @@ final class ClusterDoctor {
                     "Accept an admin's token, revoke again each that was revoked since, and then accept *.");
         }
         if (waitingHosts != null) {
-            doctor.add(WARNING, Ailment.HOSTS_WAIT, "the cluster", waitingHosts, "Admit only a host that was never removed.");
+            doctor.add(
+                    WARNING,
+                    Ailment.HOSTS_WAIT,
+                    "the cluster",
+                    waitingHosts,
+                    "Admit only a host that was never removed.");
         }
         status.problems().forEach(doctor::examineLostChanges);
         status.nodes().stream()

@@ -156,7 +156,11 @@ final class Reporter {
 
     private List<Finding> examine(ClusterStatus cluster, HealthSample seen, List<MeasuredGroup> measured) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
-                cluster, seen, context.catalog(), context.dispatcher().suspension(), context.dispatcher().waitingHosts()));
+                cluster,
+                seen,
+                context.catalog(),
+                context.dispatcher().suspension(),
+                context.dispatcher().waitingHosts()));
         Set<Finding> ofAbandoned = new HashSet<>();
         for (MeasuredGroup group : measured) {
             List<Finding> found = group.findings();

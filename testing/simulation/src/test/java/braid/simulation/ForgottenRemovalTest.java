@@ -1,8 +1,5 @@
 package braid.simulation;
 
-import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.MonitorProtocol.Finding;
-import braid.protocol.MonitorProtocol.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +11,9 @@ import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.Recover;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
 import braid.shard.Anchor;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -100,7 +100,9 @@ class ForgottenRemovalTest {
         start(5, NEWCOMER);
         assertThat(members()).containsExactly(0, 1, 2);
         assertThat(problems()).contains(LEAVER, NEWCOMER, "braid node admit");
-        assertThat(world.await(client.call(new Diagnose())).findings()).map(Finding::ailment).contains(Ailment.HOSTS_WAIT);
+        assertThat(world.await(client.call(new Diagnose())).findings())
+                .map(Finding::ailment)
+                .contains(Ailment.HOSTS_WAIT);
         assertThatThrownBy(() -> world.await(client.tokens().admitHost("5")))
                 .hasMessageContaining("64 hexadecimal digits");
 
