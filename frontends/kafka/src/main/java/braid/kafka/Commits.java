@@ -1,5 +1,8 @@
 package braid.kafka;
 
+import java.util.Set;
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -64,7 +67,7 @@ final class Commits {
     static CompletableFuture<OffsetDeleteResponseData> delete(Call<OffsetDeleteRequestData> call) {
         call.requireFew(call.request().topics(), topic -> topic.partitions());
         OffsetDeleteResponseData reply = new OffsetDeleteResponseData();
-        List<TopicPartition> partitions = new ArrayList<>();
+        Map<TopicPartition, OffsetDeleteResponsePartition> answers = new LinkedHashMap<>();
         for (var topic : call.request().topics()) {
             OffsetDeleteResponseTopic ofTopic = new OffsetDeleteResponseTopic().setName(topic.name());
             reply.topics().add(ofTopic);
@@ -72,7 +75,7 @@ final class Commits {
                 var answer = new OffsetDeleteResponsePartition().setPartitionIndex(asked.partitionIndex());
                 ofTopic.partitions().add(answer);
                 if (call.caller().mayRead(topic.name())) {
-                    partitions.add(new TopicPartition(topic.name(), asked.partitionIndex()));
+                    answers.put(new TopicPartition(topic.name(), asked.partitionIndex()), answer);
                 } else {
                     answer.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 }
@@ -86,9 +89,19 @@ final class Commits {
                     if (!stored.exists()) {
                         return completedFuture(refuse.apply(Errors.GROUP_ID_NOT_FOUND));
                     }
-                    return stored.group.phase() == Group.Phase.EMPTY
-                            ? stored.delete(partitions).thenApply(done -> reply)
-                            : completedFuture(refuse.apply(Errors.NON_EMPTY_GROUP));
+                    if (stored.group.hasOtherMembersThanConsumers()) {
+                        return completedFuture(refuse.apply(Errors.NON_EMPTY_GROUP));
+                    }
+                    Set<String> inUse = stored.group.topicsInUse();
+                    List<TopicPartition> unused = new ArrayList<>();
+                    answers.forEach((partition, answer) -> {
+                        if (inUse.contains(partition.topic())) {
+                            answer.setErrorCode(Errors.GROUP_SUBSCRIBED_TO_TOPIC.code());
+                        } else {
+                            unused.add(partition);
+                        }
+                    });
+                    return stored.delete(unused).thenApply(done -> reply);
                 },
                 refuse);
     }

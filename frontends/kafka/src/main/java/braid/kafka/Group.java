@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -152,10 +154,23 @@ final class Group {
         return assigned;
     }
 
-    /** Makes an empty group new to these topics. */
-    void forget(Collection<String> topics) {
+    boolean hasOtherMembersThanConsumers() {
+        return !members.isEmpty() && !protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE);
+    }
+
+    /** Returns the topics that a member holds or subscribes to, under any protocol, since a rebalance may be about to choose one. */
+    Set<String> topicsInUse() {
+        Set<String> topics = new HashSet<>(assignedByTopic().keySet());
+        members.values().stream()
+                .flatMap(member -> member.profile.protocols().stream())
+                .forEach(each -> topics.addAll(ConsumerMetadata.topicsOf(protocolType, each.metadata())));
+        return topics;
+    }
+
+    /** Makes the group new to topics that it does not use. Returns the other beginnings, which the caller stores. */
+    Collection<Beginning> forget(Collection<String> topics) {
         topics.forEach(beginnings::remove);
-        saveThen(() -> {});
+        return beginnings.values();
     }
 
     List<String> begun() {

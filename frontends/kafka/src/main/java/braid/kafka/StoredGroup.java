@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import java.util.Collection;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -127,13 +128,13 @@ final class StoredGroup {
         return write();
     }
 
-    /** Stores where the consumer on a connection has chosen its own start. A rebalance may be under way, of which nothing is stored. */
+    /** Stores where the consumer on a connection has chosen its own start. */
     void keepOwnStarts(Call<?> call) {
         Map<String, BitSet> chosen = call.connection().claims.ownStarts.take(name, group);
         if (chosen.isEmpty()) {
             return;
         }
-        Bytes noted = Generation.decode(state).with(group.onOwnStarts(chosen)).encode();
+        Bytes noted = stateWith(group.onOwnStarts(chosen));
         if (!noted.equals(state)) {
             state = noted;
             var unused = write();
@@ -142,8 +143,8 @@ final class StoredGroup {
 
     CompletableFuture<Void> delete(List<TopicPartition> partitions) {
         partitions.forEach(offsets::remove);
-        group.forget(partitions.stream().map(TopicPartition::topic).toList());
-        return settle();
+        state = stateWith(group.forget(partitions.stream().map(TopicPartition::topic).toList()));
+ return write();
     }
 
     /** Returns the identity of the feed in which a partition's offset was committed. */
@@ -281,6 +282,11 @@ final class StoredGroup {
         failure = why;
         memory.close();
         group.close(KafkaErrors.ofGroup(why));
+    }
+
+    /** A rebalance may be under way, of which nothing may be stored. */
+    private Bytes stateWith(Collection<Generation.Beginning> beginnings) {
+        return Generation.decode(state).with(beginnings).encode();
     }
 
     private void put(KafkaOffset offset) {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +94,37 @@ class GroupsTest extends ClusterFixture {
             assertThat(admin.listGroups().all().get())
                     .map(GroupListing::groupId)
                     .doesNotContain("billing");
+        }
+    }
+
+    @Test
+    void runningGroupLosesOnlyTheOffsetsOfATopicThatItNoLongerReads() throws Exception {
+        TopicPartition former = new TopicPartition("former", 0);
+        TopicPartition present = new TopicPartition("present", 0);
+        for (String topic : List.of("former", "present")) {
+            cluster.createTable(topic, 1);
+            cluster.write(topic, 0, 3);
+        }
+        try (var consumer = member("moved-on", "former")) {
+            TestCluster.take(consumer, 3);
+            consumer.commitSync();
+        }
+        try (var consumer = member("moved-on", "present");
+                var admin = cluster.admin()) {
+            TestCluster.take(consumer, 3);
+            consumer.commitSync();
+            int generation = consumer.groupMetadata().generationId();
+
+            var deleted = admin.deleteConsumerGroupOffsets("moved-on", Set.of(former, present));
+
+            deleted.partitionResult(former).get();
+            assertThatThrownBy(deleted.partitionResult(present)::get).hasCauseInstanceOf(GroupSubscribedToTopicException.class);
+            assertThat(admin.listConsumerGroupOffsets("moved-on").partitionsToOffsetAndMetadata().get()).containsOnlyKeys(present);
+            assertThat(cluster.braid.await(cluster.braid.groups().show("moved-on")).group().feeds()).containsExactly("present");
+            cluster.write("present", 3, 4);
+            assertThat(TestCluster.take(consumer, 1).get(0).offset()).isEqualTo(3);
+            consumer.commitSync();
+            assertThat(consumer.groupMetadata().generationId()).isEqualTo(generation);
         }
     }
 
