@@ -1,8 +1,5 @@
 package braid.kafka;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
@@ -13,9 +10,12 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.StampBarrier;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;

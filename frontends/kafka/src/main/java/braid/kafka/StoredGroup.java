@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import java.util.Collection;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
@@ -18,6 +17,7 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -143,8 +143,9 @@ final class StoredGroup {
 
     CompletableFuture<Void> delete(List<TopicPartition> partitions) {
         partitions.forEach(offsets::remove);
-        state = stateWith(group.forget(partitions.stream().map(TopicPartition::topic).toList()));
- return write();
+        state = stateWith(
+                group.forget(partitions.stream().map(TopicPartition::topic).toList()));
+        return write();
     }
 
     /** Returns the identity of the feed in which a partition's offset was committed. */

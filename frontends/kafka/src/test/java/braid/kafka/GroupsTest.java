@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +28,7 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,9 +118,17 @@ class GroupsTest extends ClusterFixture {
             var deleted = admin.deleteConsumerGroupOffsets("moved-on", Set.of(former, present));
 
             deleted.partitionResult(former).get();
-            assertThatThrownBy(deleted.partitionResult(present)::get).hasCauseInstanceOf(GroupSubscribedToTopicException.class);
-            assertThat(admin.listConsumerGroupOffsets("moved-on").partitionsToOffsetAndMetadata().get()).containsOnlyKeys(present);
-            assertThat(cluster.braid.await(cluster.braid.groups().show("moved-on")).group().feeds()).containsExactly("present");
+            assertThatThrownBy(deleted.partitionResult(present)::get)
+                    .hasCauseInstanceOf(GroupSubscribedToTopicException.class);
+            assertThat(admin.listConsumerGroupOffsets("moved-on")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .containsOnlyKeys(present);
+            assertThat(cluster.braid
+                            .await(cluster.braid.groups().show("moved-on"))
+                            .group()
+                            .feeds())
+                    .containsExactly("present");
             cluster.write("present", 3, 4);
             assertThat(TestCluster.take(consumer, 1).get(0).offset()).isEqualTo(3);
             consumer.commitSync();
