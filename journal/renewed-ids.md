@@ -16,7 +16,8 @@ A commit's answer has `worker` again, with the point of that commit in the group
 **Cost.** A writer's id grows by 28 characters for each shard, up to the newest 128. A program that keeps its first id works as before, and is not told.
 A worker whose only lost commit was of an empty page is told too, as after a named restore.
 
-**Tests.** `UnnamedRollbackTest` has both clients, with and without a loss. The random runs excused these clients after such a rollback, and no longer do.
+**Tests.** `UnnamedRollbackTest` has both clients, with and without a loss. The random runs excused these clients after such a rollback, and no longer do: with the checks taken out, seeds 5610002 and 5610053 fail.
+On three real nodes both clients went on after a restart, and were told after a rollback (1 run).
 
 ## A retry whose sequence numbers are gone
 
