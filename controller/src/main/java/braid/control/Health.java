@@ -13,9 +13,10 @@ import braid.placement.Assessment;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.GetStatus;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers how the cluster is. Each answer comes from a survey that began after the question, and many can share one. */
@@ -67,11 +68,10 @@ final class Health {
     private ClusterStatus withOutage(ClusterStatus status) {
         String outage = context.dispatcher().outage();
         String problem = outage == null ? context.dispatcher().suspension() : "No client is served here. " + outage;
-        if (problem == null) {
-            return status;
-        }
-        List<String> problems = new ArrayList<>(status.problems());
-        problems.add(0, problem);
+        List<String> problems = Stream.concat(
+                        Stream.of(problem, context.dispatcher().waitingHosts()).filter(Objects::nonNull),
+                        status.problems().stream())
+                .toList();
         return new ClusterStatus(
                 status.cluster(),
                 status.available() && outage == null,
