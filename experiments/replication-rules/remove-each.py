@@ -23,7 +23,8 @@ RULES = [
     ("count only trusted votes", "Ballot", "cast != null && cast.vote.trusted()", "cast != null"),
     ("an unsaved vote makes no majority", "Ballot", "cast.vote.trusted() && !cast.vote.unsaved()", "cast.vote.trusted()"),
     ("voting earns no trust", "Election", "castVote(canvass.last());", "castVote(canvass.last()); self.becomeTrusted();"),
-    ("two empty voters wait", "Ballot", "blankVoters().size() < Math.min(2, votes.size())", "true"),
+    ("two empty voters wait", "Ballot", "lostVoters().size() < Math.min(2, votes.size())", "true"),
+    ("so do an empty and a doubtful one", "Ballot", "oneIsBlank && each.getValue().vote.doubtful()", "false"),
     ("no candidate creates a replica", "Absences", "} else if (body instanceof RaftMessage.Append) {",
      "} else if (body instanceof RaftMessage.Canvass) { create(shard, HardState.blank(0, false,"
      " braid.raft.Members.of(java.util.List.of(from, node.self())))); } else if (body instanceof RaftMessage.Append) {"),

@@ -260,9 +260,10 @@ final class RecoveryPlanner {
     }
 
     private boolean canElectUnanimously(int shard, List<Integer> voters) {
+        boolean oneIsBlank = voters.stream().anyMatch(node -> is(node, shard, ReplicaStatus::blank));
         return voters.stream().allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
                 && voters.stream()
-                                .filter(node -> is(node, shard, ReplicaStatus::blank))
+                                .filter(node -> is(node, shard, own -> own.blank() || (oneIsBlank && own.doubtful())))
                                 .count()
                         < 2;
     }

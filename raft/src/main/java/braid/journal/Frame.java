@@ -20,6 +20,11 @@ record Frame(int kind, Bytes payload) {
     static final int RELEASE = 2;
     /** The segment is whole, and the journal goes on in the next. */
     static final int END = 3;
+    /** A commit ends here, and no other has been saved since. The next one is written over this. */
+    static final int TAIL = 4;
+
+    /** Stands for the kind where no valid frame lies. */
+    static final int NONE = 0;
 
     /** Returns what goes before a payload that is given in parts. */
     static Bytes head(int kind, List<Bytes> payload, int salt) {
@@ -47,7 +52,7 @@ record Frame(int kind, Bytes payload) {
         int checksum = (int) in.readFixed(4);
         long length = in.readFixed(4);
         int kind = in.readByte();
-        if (kind < DATA || kind > END || length > in.remaining()) {
+        if (kind < DATA || kind > TAIL || length > in.remaining()) {
             return null;
         }
         Frame frame = new Frame(kind, in.readRaw((int) length));

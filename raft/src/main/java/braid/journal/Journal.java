@@ -32,7 +32,7 @@ public final class Journal {
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long RETRY_MICROS = 100_000;
 
-    /** After a power cut, damage to records that are younger than this may pass for a torn write. */
+    /** After a power cut, damage to records that are younger than this may only leave the end in doubt. */
     private static final long MARK_SYNC_MICROS = 250_000;
 
     /** What one trip to the worker saves: one write, or more if it spans segments. */
@@ -73,6 +73,7 @@ public final class Journal {
     private boolean markSyncDue;
     private boolean markSyncing;
     private boolean cutBeforeMark;
+    private boolean endedInDoubt;
 
     private Journal(Host host, int segmentBytes, KeptSegments kept, SegmentHeader header, long length, long floor) {
         this.kept = kept;
@@ -110,6 +111,7 @@ public final class Journal {
         } else {
             StoredSegment last = found.live().get(found.live().size() - 1);
             journal = new Journal(host, segmentBytes, kept, last.header(), last.length(), last.floor());
+            journal.endedInDoubt = last.endsInDoubt();
         }
         host.disk().syncFolder();
         for (StoredSegment segment : found.live()) {
@@ -150,6 +152,14 @@ public final class Journal {
     /** Returns whether the start has lost records that are known to have been synced. */
     public boolean wasCutBeforeItsMark() {
         return cutBeforeMark;
+    }
+
+    /**
+     * Returns whether the start found no commit's end. Either a crash has torn a write that nobody relied on, or synced records
+     * are damaged. Every start says so until the next sync.
+     */
+    public boolean endedInDoubt() {
+        return endedInDoubt;
     }
 
     /**
@@ -266,7 +276,7 @@ public final class Journal {
         int bytes = Bytes.lengthOf(payload);
         long keptLimit = kept.onAppend(bytes);
         long limit = openFile().isKept() ? keptLimit : segmentBytes;
-        // Room stays for the end mark.
+        // Room stays for the frame that ends the commit or the segment.
         if (length > SegmentHeader.BYTES && length + bytes + 2 * Frame.OVERHEAD > limit) {
             turnOver();
         }
@@ -281,7 +291,8 @@ public final class Journal {
             add(Frame.END, List.of());
             header = new SegmentHeader(header.number() + 1, floor, loop.random().nextInt());
             live.put(header.number(), file);
-            length = 0;
+            length = SegmentHeader.BYTES;
+            next.writes.add(new SegmentWrite(file, header, 0));
         }
         boolean due = file == null ? spares.isFull() : header.number() >= segmentToAskAt || spares.isFull();
         if (due && releaseWanted == floor) {
@@ -297,7 +308,7 @@ public final class Journal {
     }
 
     private void add(int kind, List<Bytes> payload) {
-        if (next.writes.isEmpty() || length == 0) {
+        if (next.writes.isEmpty()) {
             next.writes.add(new SegmentWrite(openFile(), header, length));
         }
         length = next.writes.get(next.writes.size() - 1).add(kind, payload);

@@ -14,15 +14,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floor the lowest segment that had not been released when this one began
  * @param salt random, and mixed into each record's checksum, so that no record of the file's earlier use passes
- * @param requiresMark whether it was written by a release that saves an {@link EndMark} before any header
+ * @param version the one that was read. What is written always has the present one.
  */
-record SegmentHeader(long number, long floor, int salt, boolean requiresMark) {
+record SegmentHeader(long number, long floor, int salt, int version) {
     static final int BYTES = 32;
     private static final int MAGIC = 0x42524A4C;
     private static final int FIRST_VERSION_WITH_MARK = 4;
+    private static final int FIRST_VERSION_WITH_TAIL = 5;
 
     SegmentHeader(long number, long floor, int salt) {
-        this(number, floor, salt, true);
+        this(number, floor, salt, StoredVersion.CURRENT);
+    }
+
+    /** Returns whether it was written by a release that saves an {@link EndMark} before any header. */
+    boolean requiresMark() {
+        return version >= FIRST_VERSION_WITH_MARK;
+    }
+
+    boolean requiresTail() {
+        return version >= FIRST_VERSION_WITH_TAIL;
     }
 
     Bytes encode() {
@@ -54,6 +64,6 @@ record SegmentHeader(long number, long floor, int salt, boolean requiresMark) {
                             .formatted(name, version, StoredVersion.CURRENT));
         }
         return new SegmentHeader(
-                in.readFixed(8), in.readFixed(8), (int) in.readFixed(4), version >= FIRST_VERSION_WITH_MARK);
+                in.readFixed(8), in.readFixed(8), (int) in.readFixed(4), (int) version);
     }
 }

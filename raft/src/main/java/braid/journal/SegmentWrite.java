@@ -31,7 +31,10 @@ final class SegmentWrite {
         return end;
     }
 
-    /** Blocks to write and sync. Returns false if there was no room, and may then be called again. */
+    /**
+     * Blocks to write and sync. Returns false if there was no room, and may then be called again. The last commit's tail is
+     * written over last, so that neither a full disk nor the end of the process leaves the segment without one.
+     */
     boolean save() throws IOException {
         List<Bytes> parts = new ArrayList<>();
         if (position == 0) {
@@ -41,8 +44,13 @@ final class SegmentWrite {
             parts.add(Frame.head(record.kind, record.payload, header.salt()));
             parts.addAll(record.payload);
         }
+        if (records.isEmpty() || records.get(records.size() - 1).kind != Frame.END) {
+            parts.add(Frame.head(Frame.TAIL, List.of(), header.salt()));
+        }
+        Bytes first = parts.get(0);
         try {
-            file.file().write(position, parts);
+            file.file().write(position + first.length(), parts.subList(1, parts.size()));
+            file.file().write(position, first);
         } catch (Disk.FullException noRoom) {
             return false;
         }

@@ -8,11 +8,11 @@ import java.util.function.Consumer;
 /**
  * What start-up finds of one segment.
  *
- * @param length where the last of the valid frames ends, not counting an end mark
+ * @param length where the last of the valid frames ends, not counting the ending
  * @param floor the lowest segment still needed at that point
- * @param whole whether the end mark was reached
+ * @param ending {@link Frame#END}, {@link Frame#TAIL} or {@link Frame#NONE}
  */
-record StoredSegment(SegmentFile file, SegmentHeader header, int length, long floor, boolean whole) {
+record StoredSegment(SegmentFile file, SegmentHeader header, int length, long floor, int ending) {
 
     /** Hands over the owner's records, up to the first frame that is not valid. */
     static StoredSegment scan(SegmentFile file, SegmentHeader header, Bytes content, Consumer<Bytes> onRecord) {
@@ -20,8 +20,8 @@ record StoredSegment(SegmentFile file, SegmentHeader header, int length, long fl
         int length = SegmentHeader.BYTES;
         while (true) {
             Frame frame = Frame.read(content, length, header.salt());
-            if (frame == null || frame.kind() == Frame.END) {
-                return new StoredSegment(file, header, length, floor, frame != null);
+            if (frame == null || frame.kind() == Frame.END || frame.kind() == Frame.TAIL) {
+                return new StoredSegment(file, header, length, floor, frame == null ? Frame.NONE : frame.kind());
             }
             if (frame.kind() == Frame.RELEASE) {
                 floor = frame.payload().reader().readFixed(8);
@@ -46,9 +46,20 @@ record StoredSegment(SegmentFile file, SegmentHeader header, int length, long fl
         Bytes content = file.readAll();
         requireUnchanged(scan(file, header, content, record -> {}));
         // The header gets this release's version, so that an earlier one refuses the folder from now on.
-        file.file()
-                .write(0, List.of(header.encode(), content.slice(SegmentHeader.BYTES, length - SegmentHeader.BYTES)));
-        file.erase(length, content.length());
+        Bytes frames = content.slice(SegmentHeader.BYTES, length - SegmentHeader.BYTES);
+        // A doubt stays until the next commit, with which the owner saves it.
+        Bytes tail = endsInDoubt() ? Bytes.EMPTY : Frame.head(Frame.TAIL, List.of(), header.salt());
+        file.file().write(0, List.of(header.encode(), frames, tail));
+        file.erase(length + tail.length(), content.length());
+    }
+
+    /** Returns whether a journal that ends with this segment may have gone further. Earlier releases left no sign either way. */
+    boolean endsInDoubt() {
+        return ending != Frame.TAIL && header.requiresTail();
+    }
+
+    boolean whole() {
+        return ending == Frame.END;
     }
 
     long number() {
@@ -56,7 +67,7 @@ record StoredSegment(SegmentFile file, SegmentHeader header, int length, long fl
     }
 
     boolean leadsTo(StoredSegment next) {
-        return whole && number() + 1 == next.number();
+        return whole() && number() + 1 == next.number();
     }
 
     /** The kernel may drop a page that a failed sync left unwritten at any moment, and then reads the older one. */

@@ -44,7 +44,7 @@ final class Ballot {
         return (candidateTrusted && members.hasMajority(this::isTrusted)) || isWonUnanimously();
     }
 
-    /** Returns the voters that have not voted, or if all have, those whose stuck or empty disks stand in the way. */
+    /** Returns the voters that have not voted, or if all have, those whose stuck or lost disks stand in the way. */
     List<Integer> waitingFor() {
         List<Integer> silent =
                 everyone.stream().filter(voter -> !votes.containsKey(voter)).toList();
@@ -52,25 +52,27 @@ final class Ballot {
             return silent;
         }
         return members.hasMajority(this::isSaved)
-                ? blankVoters()
+                ? lostVoters()
                 : everyone.stream().filter(voter -> !isSaved(voter)).toList();
     }
 
     /**
      * A committed entry was on two disks at least. If only one has lost data, another voter still has the entry, and
-     * votes for no log that lacks it. Two blank voters are proof that this cannot be counted on. A voter whose disk is stuck
+     * votes for no log that lacks it. Two {@link #lostVoters} show that this cannot be counted on. A voter whose disk is stuck
      * may forget the term, but then hears of it at its next start from the majority that has saved it.
      */
     private boolean isWonUnanimously() {
         return votes.size() == everyone.size()
                 && members.hasMajority(this::isSaved)
-                && (blankVoters().size() < Math.min(2, votes.size())
+                && (lostVoters().size() < Math.min(2, votes.size())
                         || votes.values().stream().allMatch(cast -> cast.vote.mayFound()));
     }
 
-    private List<Integer> blankVoters() {
+    /** A power cut can leave every voter doubtful, so those count only beside one that has surely lost data. */
+    private List<Integer> lostVoters() {
+        boolean oneIsBlank = votes.values().stream().anyMatch(cast -> cast.vote.blank());
         return votes.entrySet().stream()
-                .filter(each -> each.getValue().vote.blank())
+                .filter(each -> each.getValue().vote.blank() || (oneIsBlank && each.getValue().vote.doubtful()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -204,7 +204,8 @@ final class Election {
                 self.state().copied(),
                 unsaved,
                 self.log.last(),
-                self.ancestry.committed());
+                self.ancestry.committed(),
+                self.state().doubtful());
     }
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */

@@ -266,6 +266,11 @@ public final class Raft {
         }
     }
 
+    /** The journal that this replica has started from may have lost records, so it cannot vouch for an empty disk. */
+    public void onDoubtful() {
+        self.setDoubtful(true);
+    }
+
     /** Keeps an only voter that has just started from standing, until {@link #onWitnesses}. */
     public void awaitWitnesses() {
         if (inquiry != null) {

@@ -58,6 +58,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param unsaved whether the voter's disk is stuck, so that it may forget the term, and only its saved entries count
      * @param last where its log ends
      * @param committed the vote is void if the candidate lacks this entry
+     * @param doubtful as in {@link HardState}
      */
     @Tag(4)
     public record Vote(
@@ -68,7 +69,8 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
             boolean copied,
             boolean unsaved,
             LogPosition last,
-            EntryId committed)
+            EntryId committed,
+            boolean doubtful)
             implements Body, Electoral {}
 
     /**

@@ -86,6 +86,15 @@ final class ReplicaState {
     void becomeTrusted() {
         trusted = true;
         ceaseToBeBlank();
+        setDoubtful(false);
+    }
+
+    /** Nothing waits for this to be saved: the journal ends in doubt until then, and a doubt that lasts too long loses nothing. */
+    void setDoubtful(boolean doubtful) {
+        if (state.doubtful() != doubtful) {
+            state = state.withDoubtful(doubtful);
+            environment.writeState(state);
+        }
     }
 
     void ceaseToBeTrusted() {

@@ -266,7 +266,8 @@ final class HostedReplica implements Replica {
                 raft.hardState().blank(),
                 raft.log()
                         .entry(hasSureEnd() ? last.index() : raft.commitIndex())
-                        .stamp());
+                        .stamp(),
+                raft.hardState().doubtful());
     }
 
     /**

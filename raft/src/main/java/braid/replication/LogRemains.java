@@ -58,7 +58,7 @@ final class LogRemains {
         long highest = log.stream().mapToLong(Entry::term).reduce(Math.max(term, base().term()), Math::max);
         List<Stored> records = new ArrayList<>();
         records.add(
-                new Stored.State(shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true)));
+                new Stored.State(shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true, false)));
         if (checkpoint != null) {
             records.add(new Stored.Saved(shard, checkpoint, true));
         }

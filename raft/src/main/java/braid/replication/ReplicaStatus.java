@@ -15,6 +15,7 @@ import java.util.List;
  * @param waitingFor while the shard is stuck as seen from here, the voters whose return would help; otherwise empty
  * @param blank as in {@link braid.raft.HardState}
  * @param sureStamp of the last entry that the other voters cannot have replaced without this one
+ * @param doubtful as in {@link braid.raft.HardState}
  */
 public record ReplicaStatus(
         int shard,
@@ -32,7 +33,8 @@ public record ReplicaStatus(
         List<FollowerView> followers,
         List<Integer> waitingFor,
         boolean blank,
-        long sureStamp) {
+        long sureStamp,
+        boolean doubtful) {
 
     /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
     public boolean survivesLossOf(int node) {

@@ -136,6 +136,9 @@ public final class Replicas {
         if (journal.wasCutBeforeItsMark()) {
             replicas.all.forEach(replica -> replica.touch().onDamaged());
         }
+        if (journal.endedInDoubt()) {
+            replicas.all.forEach(replica -> replica.touch().onDoubtful());
+        }
         journal.markEndWhile(replicas::hasOnlyCopy);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
