@@ -25,6 +25,9 @@ final class Healing {
 
     /** Returns the promise that is broken, or null. */
     static String check(Protocol protocol, State state) {
+        if (Integer.bitCount(state.damaged) > 1 && protocol.follows(Rule.ONE_LOST_DISK)) {
+            return null; // The shard may wait for an operator.
+        }
         int present = 0;
         for (int node = 0; node < state.size(); node++) {
             present |= state.node(node).phase == Phase.REMOVED ? 0 : only(node);

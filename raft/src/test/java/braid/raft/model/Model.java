@@ -10,11 +10,20 @@ import java.util.EnumSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** All that can happen next to a shard, within bounds: any event of the {@link Protocol}, or a restart on any disk. */
 final class Model {
-    /** How far a search goes: the highest term, and the entries, restarts and stuck disks after its start. */
-    record Bounds(Start start, int nodes, int terms, int entries, int restarts, int stalls) {}
+    /**
+     * How far a search goes: the highest term, and the entries, restarts and stuck disks after its start.
+     *
+     * @param damagesWrites whether one disk may lose the entries of its last write while another is empty
+     */
+    record Bounds(Start start, int nodes, int terms, int entries, int restarts, int stalls, boolean damagesWrites) {
+        Bounds(Start start, int nodes, int terms, int entries, int restarts, int stalls) {
+            this(start, nodes, terms, entries, restarts, stalls, false);
+        }
+    }
 
     /** An event, and the node at which it happens. */
     record Step(String event, int node) {
@@ -193,22 +202,36 @@ final class Model {
             if (state.restarts == bounds.restarts) {
                 return;
             }
-            restart("restarts", node.isStuck() ? node.stuckInTerm : node.term, node.log, 0);
-            if ((state.damaged & ~only(self)) != 0 && protocol.follows(Rule.ONE_LOST_DISK)) {
-                return;
+            int savedTerm = node.isStuck() ? node.stuckInTerm : node.term;
+            restart("restarts", savedTerm, node.log, 0, node.blank, node.doubtful);
+            if (bounds.damagesWrites && !has(state.damaged, self) && isAtMostOneOtherLost(other -> other.blank)) {
+                for (Log left = node.log; left.index > 0; left = left.before) {
+                    restart("restarts without its last write", savedTerm, left, only(self), false, true);
+                }
             }
-            restart("restarts empty", 0, Log.empty(Start.FOUNDERS), only(self));
-            for (int term = 1; term <= node.term; term++) {
+            boolean mayLoseAll = (state.damaged & ~only(self)) == 0 || !protocol.follows(Rule.ONE_LOST_DISK);
+            if (mayLoseAll || isAtMostOneOtherLost(other -> other.doubtful)) {
+                restart("restarts empty", 0, Log.empty(Start.FOUNDERS), only(self), bounds.damagesWrites, false);
+            }
+            for (int term = 1; term <= node.term && mayLoseAll; term++) {
                 for (Log old = protocol.sent(state, term, self); old != null && old.term == term; old = old.before) {
-                    restart("restarts on an old disk", term, old, only(self));
+                    restart("restarts on an old disk", term, old, only(self), false, false);
                 }
             }
         }
 
-        private void restart(String event, int term, Log log, int damage) {
+        private boolean isAtMostOneOtherLost(Predicate<Node> how) {
+            int others = state.damaged & ~only(self);
+            return others == 0
+                    || (Integer.bitCount(others) == 1 && how.test(state.node(Integer.numberOfTrailingZeros(others))));
+        }
+
+        private void restart(String event, int term, Log log, int damage, boolean blank, boolean doubtful) {
             take(event, next -> {
                 next.replace(self, new Node(term, log));
                 next.edit(self).stuckInTerm = node.isStuck() ? term : 0;
+                next.edit(self).blank = blank;
+                next.edit(self).doubtful = doubtful;
                 next.damaged |= damage;
                 next.restarts++;
             });

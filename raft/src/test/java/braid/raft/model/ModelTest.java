@@ -55,6 +55,17 @@ class ModelTest {
     }
 
     @Test
+    void nothingIsLostToADamagedWriteBesideAnEmptyDisk() {
+        Bounds bounds = new Bounds(Start.ALL_IN, 3, 2, 2, 2, 0, true);
+
+        Outcome outcome = search(new Model(bounds));
+        Outcome without = search(new Model(bounds, Rule.NO_DOUBT_BESIDE_AN_EMPTY_DISK));
+
+        assertThat(outcome.broken()).as(outcome.story()).isNull();
+        assertThat(without.broken()).as(without.story()).contains("a leader lacks a committed entry");
+    }
+
+    @Test
     void aStuckVoterMustStand() {
         Outcome outcome = search(new Model(new Bounds(Start.ALL_IN, 3, 2, 2, 1, 1), Rule.STUCK_VOTER_STANDS));
 

@@ -16,6 +16,11 @@ final class Node implements Cloneable {
     boolean trusted;
     boolean voted;
 
+    /** Whether it has come back empty, or with a last write that was not whole, and has not been trusted since. Both are on its disk. */
+    boolean blank;
+
+    boolean doubtful;
+
     /** While its disk is stuck, the term that is on it. Otherwise 0, and its term is saved at once. */
     int stuckInTerm;
 
@@ -25,6 +30,10 @@ final class Node implements Cloneable {
     int heardTrusted;
     /** Those voters that had not saved the term. */
     int heardUnsaved;
+    /** Those voters that were blank, and those that were doubtful. */
+    int heardBlank;
+
+    int heardDoubtful;
 
     /** The nodes that did not answer its inquiry, and the last term in which it will not vote for them. */
     int unheard;
@@ -82,6 +91,8 @@ final class Node implements Cloneable {
         heard = 0;
         heardTrusted = 0;
         heardUnsaved = 0;
+        heardBlank = 0;
+        heardDoubtful = 0;
         highestTerm = 0;
         newest = null;
         trustIndex = 0;
@@ -99,7 +110,7 @@ final class Node implements Cloneable {
 
     long fingerprint() {
         long small = State.pack(term, heard, heardTrusted, unheard, unheardTerm, highestTerm, trustIndex, commit);
-        long role = State.pack(phase.name().charAt(0), trusted ? 1 : 0, voted ? 1 : 0, stuckInTerm, heardUnsaved);
+        long role = State.pack(phase.name().charAt(0), trusted ? 1 : 0, voted ? 1 : 0, stuckInTerm, heardUnsaved, (blank ? 2 : 0) + (doubtful ? 1 : 0), heardBlank, heardDoubtful);
         return State.mix(State.mix(State.mix(State.mix(log.id, role), small), saved), newest == null ? 0 : newest.id);
     }
 

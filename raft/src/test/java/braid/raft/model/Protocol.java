@@ -98,6 +98,8 @@ final class Protocol {
         }
         int trusted = 0;
         int unsaved = 0;
+        int blank = 0;
+        int doubtful = 0;
         for (int other = 0; other < state.size(); other++) {
             if (has(backers, other)) {
                 Node backer = state.node(other);
@@ -106,9 +108,11 @@ final class Protocol {
                 }
                 trusted |= backer.trusted ? only(other) : 0;
                 unsaved |= backer.wouldSave(term) ? 0 : only(other);
+                blank |= backer.blank ? only(other) : 0;
+                doubtful |= backer.doubtful ? only(other) : 0;
             }
         }
-        return wins(node, backers, trusted, unsaved);
+        return wins(node, backers, trusted, unsaved, areTwoLost(blank, doubtful));
     }
 
     void stand(State state, int candidate, int trialTerm, int backers) {
@@ -140,10 +144,16 @@ final class Protocol {
         asker.heard |= only(voter);
         asker.heardTrusted |= node.trusted ? only(voter) : 0;
         asker.heardUnsaved |= node.wouldSave(node.term) ? 0 : only(voter);
+        asker.heardBlank |= node.blank ? only(voter) : 0;
+        asker.heardDoubtful |= node.doubtful ? only(voter) : 0;
     }
 
     boolean isElected(Node candidate) {
-        return wins(candidate, candidate.heard, candidate.heardTrusted, candidate.heardUnsaved);
+        return wins(candidate, candidate.heard, candidate.heardTrusted, candidate.heardUnsaved, areTwoLost(candidate.heardBlank, candidate.heardDoubtful));
+    }
+
+    private boolean areTwoLost(int blank, int doubtful) {
+        return blank != 0 && Integer.bitCount(blank | doubtful) > 1 && follows(Rule.NO_DOUBT_BESIDE_AN_EMPTY_DISK);
     }
 
     void lead(State state, int winner) {
@@ -309,6 +319,8 @@ final class Protocol {
     private void trust(State state, int replica) {
         Node node = state.edit(replica);
         node.trusted = true;
+        node.blank = false;
+        node.doubtful = false;
         node.trustIndex = 0;
         node.forgetUnheard();
         state.damaged &= ~only(replica);
@@ -323,14 +335,14 @@ final class Protocol {
                 : has(everyone(config), voter) && own.term <= candidate.log.term;
     }
 
-    private boolean wins(Node candidate, int votes, int trustedVotes, int unsavedVotes) {
+    private boolean wins(Node candidate, int votes, int trustedVotes, int unsavedVotes, boolean twoAreLost) {
         Config config = candidate.log.config;
         int counted = trustedVotes & ~(follows(Rule.UNSAVED_ONLY_IF_UNANIMOUS) ? unsavedVotes : 0);
         boolean lasts = !follows(Rule.MAJORITY_SAVES_THE_TERM)
                 || unsavedVotes == 0
                 || isQuorum(votes & ~unsavedVotes, config, Rule.BOTH_VOTE);
         return (candidate.trusted && isQuorum(counted, config, Rule.BOTH_VOTE))
-                || (covers(votes, everyone(config)) && lasts);
+                || (covers(votes, everyone(config)) && lasts && !twoAreLost);
     }
 
     private int everyone(Config config) {

@@ -32,6 +32,8 @@ enum Rule {
     STUCK_VOTER_STANDS,
     /** A leader that reads the present without an entry counts only trusted voters. */
     ONLY_THE_TRUSTED_CONFIRM,
+    /** No unanimous vote counts that has an empty disk's and that of one whose last write is torn or damaged. */
+    NO_DOUBT_BESIDE_AN_EMPTY_DISK,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }
