@@ -8,6 +8,7 @@ import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.testing.SimDisk;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,12 +24,14 @@ class TwoLostDisksTest {
     private final TestCluster cluster = TestCluster.of(3);
     private final List<String> kept;
     private final SimDisk.Image older;
+    private final Bytes olderMark;
 
-    TwoLostDisksTest() {
+    TwoLostDisksTest() throws IOException {
         cluster.await(cluster.admin.createTable("orders", 48, "", 1));
         kept = cluster.write("orders", "old", 50);
         cluster.runFor(1_000);
         older = cluster.host(1).disk().copy();
+        olderMark = cluster.readFile(1, "journal.end");
         cluster.kill(2);
         cluster.write("orders", LOST, 1);
         cluster.kill(0, 1);
@@ -56,8 +59,8 @@ class TwoLostDisksTest {
 
     /** What a power cut keeps of unsynced writes is random, so the cuts come at several moments. */
     @ParameterizedTest
-    @ValueSource(ints = {400, 1_000, 3_000, 9_000})
-    void soDoesOneThatIsDamagedAfterAPowerCut(int quietMillis) throws IOException {
+    @ValueSource(ints = {0, 1, 20, 100, 400, 1_000, 3_000, 9_000})
+    void aJournalThatIsDamagedAfterAPowerCutCountsAsALostDisk(int quietMillis) throws IOException {
         String last = "Jx4%pL8&";
         start(0, 1, 2);
         cluster.kill(2);
@@ -71,6 +74,22 @@ class TwoLostDisksTest {
         start(0, 1, 2);
 
         assertThat(cluster.status().available()).isFalse();
+    }
+
+    @Test
+    void anOperatorCanRecoverFromADamagedLastWriteBesideAnEmptyDisk() throws IOException {
+        damage(1);
+        try (var mark = cluster.host(1).disk().open("journal.end")) {
+            mark.write(0, olderMark); // As after a power cut.
+            mark.sync();
+        }
+        cluster.wipe(0);
+
+        start(0, 1, 2);
+
+        assertThat(cluster.status().available()).isFalse();
+        assertARecoveryRecordsALoss();
+        cluster.awaitStatus(ClusterStatus::healthy);
     }
 
     @Test

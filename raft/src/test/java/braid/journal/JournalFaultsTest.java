@@ -34,6 +34,7 @@ class JournalFaultsTest {
         private final Map<Character, Long> segments = new TreeMap<>();
         private final List<Map<Character, String>> states = new ArrayList<>(List.of(Map.of()));
         private int oldestAllowed;
+        private int lastSynced;
         private long releasing;
         private Journal journal;
 
@@ -70,7 +71,13 @@ class JournalFaultsTest {
             }
             int found = states.lastIndexOf(values);
             assertThat(found).as("seed %d", world.seed()).isGreaterThanOrEqualTo(oldestAllowed);
+            if (found < lastSynced && found > 0) {
+                assertThat(journal.endedInDoubt())
+                        .as("seed %d: a loss is noticed", world.seed())
+                        .isTrue();
+            }
             states.subList(found + 1, states.size()).clear();
+            lastSynced = found;
             oldestAllowed = found;
         }
 
@@ -79,7 +86,10 @@ class JournalFaultsTest {
             put(key + "" + random.nextLong() + "x".repeat(random.nextInt(random.nextInt(30) == 0 ? 3000 : 200)));
             states.add(Map.copyOf(values));
             int state = states.size() - 1;
-            afterSync(() -> oldestAllowed = state);
+            afterSync(() -> {
+                oldestAllowed = state;
+                lastSynced = state;
+            });
             if (random.nextInt(100) == 0) {
                 journal.purge();
             }

@@ -92,6 +92,51 @@ class JournalTest {
     }
 
     @Test
+    void aDamagedLastRecordLeavesTheEndInDoubtUntilTheNextSync() throws IOException {
+        save("aaaa");
+        restart();
+        assertThat(journal.endedInDoubt()).isFalse();
+
+        disk.flipBit("journal-0", SegmentHeader.BYTES + Frame.OVERHEAD);
+        for (int start = 0; start < 2; start++) {
+            restart();
+            assertThat(journal.endedInDoubt()).isTrue();
+        }
+
+        save("bbbb");
+        restart();
+        assertThat(journal.endedInDoubt()).isFalse();
+    }
+
+    @Test
+    void aWriteThatFoundNoRoomLeavesNoDoubt() throws IOException {
+        disk.copyOnWrite();
+        save("first");
+        disk.fill(20);
+        journal.append(List.of(Bytes.utf8("x".repeat(100))));
+        var unused = journal.sync();
+        world.runUntil(journal::isWaitingForRoom);
+        host.kill();
+        disk.makeRoom();
+
+        restart();
+
+        assertThat(replayed).containsExactly("first");
+        assertThat(journal.endedInDoubt()).isFalse();
+    }
+
+    @Test
+    void aCommitThatOnlyEndsASegmentLeavesNoDoubt() throws IOException {
+        save("first");
+        journal.purge();
+        world.await(journal.sync());
+
+        restart();
+
+        assertThat(journal.endedInDoubt()).isFalse();
+    }
+
+    @Test
     void aFullDiskDelaysASyncUntilThereIsRoom() throws IOException {
         disk.fill(0);
         String large = "x".repeat(5 * SEGMENT);
@@ -176,15 +221,18 @@ class JournalTest {
         earlier.setFixed(28, earlier.view().slice(0, 28).checksum(), 4);
         try (Disk.File file = disk.open("journal-0")) {
             file.write(0, earlier.view());
+            file.write(SegmentHeader.BYTES + Frame.OVERHEAD + "old".length(), Bytes.of(new byte[Frame.OVERHEAD])); // It wrote no tail.
             file.sync();
         }
 
         restart();
+        assertThat(journal.endedInDoubt()).isFalse();
         host.crash();
 
         assertThat(firstHeader()).isEqualTo(present);
         restart();
         assertThat(replayed).containsExactly("old");
+        assertThat(journal.endedInDoubt()).isFalse();
     }
 
     private Bytes firstHeader() throws IOException {

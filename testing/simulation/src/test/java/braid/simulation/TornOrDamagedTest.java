@@ -21,9 +21,9 @@ final class TornOrDamagedTest extends Story {
         assertThat(servesAfterLosingAWrite(500_000)).isFalse();
     }
 
-    @ExpectedToFail
-    void soIsDamageToTheLastWrite() throws IOException {
-        assertThat(servesAfterLosingAWrite(0)).as(ExpectedToFail.SYMPTOM).isFalse();
+    @Test
+    void damageToTheLastWriteBeforeAPowerCutIsNoticed() throws IOException {
+        assertThat(servesAfterLosingAWrite(0)).isFalse();
     }
 
     private boolean servesAfterLosingAWrite(long quietMicros) throws IOException {
