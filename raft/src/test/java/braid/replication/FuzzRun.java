@@ -9,6 +9,7 @@ import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -306,6 +307,7 @@ final class FuzzRun {
     private void settle() {
         for (int i = 0; i < SHARDS; i++) {
             int shard = i;
+            recoverIfInDoubt(shard);
             cluster.await(() -> hasWantedMembers(shard));
             long size = cluster.history(shard).size();
             cluster.await(() -> cluster.history(shard).size() > size);
@@ -318,6 +320,39 @@ final class FuzzRun {
         assertThat(cluster.wires.raftMessages)
                 .as("Raft messages of idle shards")
                 .isEqualTo(raftMessages);
+    }
+
+    /**
+     * A torn write beside a lost disk looks like two lost disks, so the shard waits for an operator. {@link History} still
+     * demands every committed entry of the log that the operator chooses.
+     */
+    private void recoverIfInDoubt(int shard) {
+        if (cluster.world.tryRunUntil(() -> !isInDoubt(shard), 5_000_000)) {
+            return;
+        }
+        int best = replicaNodes(shard)
+                .boxed()
+                .max(Comparator.<Integer>comparingLong(node -> status(node, shard).lastTerm())
+                        .thenComparingLong(node -> status(node, shard).lastIndex()))
+                .orElseThrow();
+        cluster.trace(best, "is recovered by force");
+        cluster.replicas(best).forceRecover(shard, wanted.get(shard), 0);
+    }
+
+    private boolean isInDoubt(int shard) {
+        return cluster.leader(shard) == null
+                && damaged != NOBODY
+                && status(damaged, shard) != null
+                && status(damaged, shard).blank()
+                && replicaNodes(shard).anyMatch(node -> node != damaged && status(node, shard).doubtful());
+    }
+
+    private IntStream replicaNodes(int shard) {
+        return IntStream.range(0, NODES).filter(node -> status(node, shard) != null);
+    }
+
+    private ReplicaStatus status(int node, int shard) {
+        return cluster.replicas(node).status(shard);
     }
 
     /** A shard with a single voter has no other disk to make up for a lost one. */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dfuzz.first=SEED -Dfuzz.runs=N} chooses other seeds. */
 class ReplicationFuzzTest {
@@ -25,6 +27,12 @@ class ReplicationFuzzTest {
             throw new AssertionError(
                     failures.size() + " runs failed:\n" + String.join("\n", summaries), failures.get(0));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {769, 872, 1182})
+    void aTornWriteBesideALostDiskLosesNothing(long seed) {
+        assertThat(failureOf(seed)).isNull();
     }
 
     @Test

@@ -89,6 +89,7 @@ final class Faults {
     private final Map<String, List<SimDisk.Image>> backups = new HashMap<>();
     private final int longestLog2;
     private final List<Runnable> remedies = new ArrayList<>();
+    private final DiskReturner returner;
     private SimNode unlucky;
     /** A flipped bit may lie unnoticed for long, so after one no other disk may lose data. */
     private boolean damageMayBeHidden;
@@ -104,6 +105,7 @@ final class Faults {
         this.random = world.random();
         this.clients = clients;
         this.log = log;
+        this.returner = new DiskReturner(cluster, log);
         this.unlucky = cluster.pick(cluster.nodes);
         // A run with a few kinds, each many times, reaches states that an even mix of all hardly ever does.
         for (int i = random.nextInt(2, 10); i > 0; i--) {
@@ -252,6 +254,10 @@ final class Faults {
         SimDisk disk = host.disk();
         String other = cluster.pick(cluster.nodes).name();
         Runnable reconnect = () -> network.heal(host.name());
+        boolean mayTear = kinds.contains(Kind.POWER_CUT_IN_MID_JOB) || kinds.contains(Kind.FAILED_SYNC);
+        if (mayTear && (kind == Kind.EMPTY_DISK || kind == Kind.FLIPPED_BIT)) {
+            returner.keepDiskOf(node);
+        }
         return switch (kind) {
             case POWER_CUT -> until(host::crash, node::startIfDown);
             case POWER_CUT_IN_MID_JOB -> until(() -> host.crashAfterDiskOperations(random.nextInt(40)), node::restart);

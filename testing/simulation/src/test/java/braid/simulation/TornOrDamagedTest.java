@@ -7,14 +7,17 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.Disk;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A write is on two disks. After a power cut one is empty and the other damaged, so the shard must wait for an operator. */
 final class TornOrDamagedTest extends Story {
     private static final String KEY = "Qz7#kW2$";
+    private static final int TAIL_KIND = 4;
 
     @Test
     void damageToAWriteFromHalfASecondBeforeAPowerCutIsNoticed() throws IOException {
@@ -24,6 +27,26 @@ final class TornOrDamagedTest extends Story {
     @Test
     void damageToTheLastWriteBeforeAPowerCutIsNoticed() throws IOException {
         assertThat(servesAfterLosingAWrite(0)).isFalse();
+    }
+
+    @Test
+    void aTornWriteBesideAnEmptyDiskWaitsUntilThatDiskIsBack() throws IOException {
+        start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 1, 1);
+        List<Write> saved = save(5, i -> "key" + i);
+        pass(1);
+        cluster.nodes.forEach(node -> node.host.crash());
+        SimDisk torn = node(1).host.disk();
+        String journal = new String(contentOf(torn, "journal-0"), ISO_8859_1);
+        torn.flipBit("journal-0", journal.lastIndexOf(TAIL_KIND)); // A next write has begun over the tail.
+        new DiskReturner(cluster, line -> {}).keepDiskOf(node(0));
+        node(0).host.disk().wipe();
+
+        cluster.nodes.forEach(SimNode::restart);
+        pass(5);
+        assertThat(cluster.leaderOf(0)).isEmpty();
+
+        awaitHealth();
+        assertThat(readToEnd(reader()).changes).containsExactlyInAnyOrderElementsOf(saved);
     }
 
     private boolean servesAfterLosingAWrite(long quietMicros) throws IOException {
