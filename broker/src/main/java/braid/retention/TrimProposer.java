@@ -193,17 +193,21 @@ final class TrimProposer {
         return pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().through;
     }
 
-    /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
+    /** The notes make errors exact, which is not worth outgrowing the size or the grace. They need every move that the trim passes. */
     private void noteAndTrim(Shard shard, ClusterSettings settings, PendingTrim pending) {
         long graceMicros =
                 settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
-        noting = afterNotes(
-                notes.noteThrough(shard, pending.through),
-                Math.max(Retention.ROUND_MICROS, graceMicros),
-                () -> trim(shard, settings, pending, 0));
+        noting = settingsCheck
+                .catchUp()
+                .thenCompose(mayTrim -> mayTrim && pendingTrims.contains(pending)
+                        ? afterNotes(
+                                notes.noteThrough(shard, pending.through),
+                                Math.max(Retention.ROUND_MICROS, graceMicros),
+                                () -> trim(shard, settings, pending, 0))
+                        : CompletableFuture.completedFuture(false));
     }
 
-    private CompletableFuture<?> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
+    private CompletableFuture<Boolean> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
         CompletableFuture<Boolean> waited =
                 Futures.within(context.loop(), patienceMicros, noted.thenApply(done -> true), false);
         Futures.whenDone(context.loop(), waited, inTime -> trim.run(), context.loop()::fail);
