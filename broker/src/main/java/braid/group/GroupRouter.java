@@ -12,6 +12,7 @@ import braid.model.ErrorCode;
 import braid.model.Token;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.DeclareGroup;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
@@ -72,6 +73,7 @@ public final class GroupRouter {
         groups.pass(KeepKafkaGroup.class);
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
+        groups.passAndMeasure(DeclareGroup.class);
         groups.passAndMeasure(DropGroup.class);
         context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));
     }

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import static braid.model.Earliest.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,6 +24,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.shard.Shard;
+import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
@@ -39,6 +41,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
@@ -117,7 +120,7 @@ final class Offsets {
             case TRIMMED -> trimmed();
             case LATEST -> latest();
             case RECENT -> recent();
-            case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
+            case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
             case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
@@ -136,7 +139,8 @@ final class Offsets {
                         bases.first(),
                         bases.bases(),
                         point.stranded,
-                        point.isTrimmedBySize));
+                        point.isTrimmedBySize,
+                        request.goal() == Goal.EARLIEST ? feed.earliest() : KEPT));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
@@ -160,13 +164,16 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> trimmed() {
-        return each((shard, set) -> leaders.call(new Earliest(shard, set))
-                        .thenCompose(last -> last.stamp() == Stamps.NONE
-                                ? completedFuture(0L)
-                                : count(new Count(shard, set, last.stamp()))))
+        LongAccumulator highest = new LongAccumulator(Math::max, Stamps.NONE);
+        return each((shard, set) -> leaders.call(new Earliest(shard, set)).thenCompose(last -> {
+                    highest.accumulate(last.stamp());
+                    return last.stamp() == Stamps.NONE
+                            ? completedFuture(0L)
+                            : count(new Count(shard, set, last.stamp()));
+                }))
                 .thenApply(LongStream::sum)
                 .exceptionallyCompose(Offsets::retryIfTrimmed)
-                .thenApply(changes -> new Point(changes, Stamps.NONE));
+                .thenApply(changes -> new Point(changes, highest.get()));
     }
 
     /** Also counts the changes before that point which are within retention, and which their own shards keep. */
@@ -183,20 +190,15 @@ final class Offsets {
                             .filter(other -> !other.silent().contains(shard))
                             .mapToLong(GivenUp::lapsed)
                             .reduce(requireNonNull(given.get(shard)).through(), Math::max);
-                    boolean isTrimmedBySize = first.changes > 0
-                            && !servesWhatIsKept()
-                            && given.values().stream().anyMatch(GivenUp::isBySize);
+                    boolean isTrimmedBySize =
+                            first.changes > 0 && given.values().stream().anyMatch(GivenUp::isBySize);
+
                     return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
                                     ? completedFuture(first.changes)
                                     : countAt(gone))
                             .thenApply(
                                     old -> new Point(first.changes, first.stamp, first.changes - old, isTrimmedBySize));
                 });
-    }
-
-    /** A feed with a stream for each shard is how Kafka's consumers ask for whatever a size limit has left. */
-    private boolean servesWhatIsKept() {
-        return !feed.isTable() && partitions.size() == 1;
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */
@@ -218,8 +220,10 @@ final class Offsets {
         return context.catalog().dates().timeOf(stamp);
     }
 
-    private long firstStampAt(long millis) {
-        return context.catalog().dates().firstStampAt(millis, context.clock().latestMillis());
+    private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
+        return ShardDates.of(context, partitions.keySet())
+                .thenCompose(byShard ->
+                        from(ShardDates.least(byShard, dates -> firstStampAt(millis, dates, false)), first, last));
     }
 
     private CompletableFuture<Point> from(long firstStamp, Point first, Point last) {
@@ -258,17 +262,27 @@ final class Offsets {
      * a leap of the clocks has dated in the future.
      */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        Dates dates = context.catalog().dates();
-        long due =
-                dates.isToCome(millis, context.clock().millis()) ? dates.presentStampAt(millis) : firstStampAt(millis);
-        long firstStamp = first.stamp() >= dates.lastBoundary() ? due : firstStampAt(millis);
-        return from(due, first, last)
-                .thenCompose(kept -> each((shard, set) -> leaders.call(
-                                new FindTimestamp(shard, set, first.stamp(), last.stamp(), millis, firstStamp))
-                        .thenApply(Stamped::stamp)))
+        return ShardDates.of(context, partitions.keySet())
+                .thenCompose(byShard -> {
+                    long due = ShardDates.least(byShard, dates -> firstStampAt(millis, dates, true));
+                    return from(due, first, last)
+                            .thenCompose(kept -> each((shard, set) -> {
+                                Dates dates = requireNonNull(byShard.get(shard));
+                                long firstStamp = firstStampAt(millis, dates, first.stamp() >= dates.lastBoundary());
+                                return leaders.call(new FindTimestamp(
+                                                shard, set, first.stamp(), last.stamp(), millis, firstStamp))
+                                        .thenApply(Stamped::stamp);
+                            }));
+                })
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
                 .thenCompose(stamp ->
                         stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
+    }
+
+    private long firstStampAt(long millis, Dates dates, boolean sinceTheLastShift) {
+        return sinceTheLastShift && dates.isToCome(millis, context.clock().millis())
+                ? dates.presentStampAt(millis)
+                : dates.firstStampAt(millis, context.clock().latestMillis());
     }
 
     static CompletableFuture<Stamped> search(Shard shard, FindTimestamp request) {

@@ -171,7 +171,12 @@ final class Commits {
     }
 
     private static CompletableFuture<KafkaOffset> check(
-            Call<?> call, OutageCommit outage, Feed feed, TopicPartition name, long asked, String metadata) {
+            Call<OffsetCommitRequestData> call,
+            OutageCommit outage,
+            Feed feed,
+            TopicPartition name,
+            long asked,
+            String metadata) {
         return call.caller()
                 .outages
                 .either(
@@ -179,8 +184,29 @@ final class Commits {
                         name.partition(),
                         () -> call.connection().claims.toCommit(call, feed, name, asked),
                         () -> outage.requireReached(feed, name.partition(), asked))
-                .thenApply(
-                        offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()));
+                .thenApply(offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity()))
+                .exceptionallyCompose(
+                        failure -> asked > 0 && isMember(call) && Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)
+                                ? beyondTheEnd(
+                                        call,
+                                        new KafkaOffset(
+                                                name.topic(), name.partition(), asked, metadata, feed.identity()),
+                                        failure)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * kafkajs moves a group through a member of its own, and reports success whatever that member is told. So its offset is stored,
+     * with the end that keeps it from skipping a record. See {@link StartOffsets#check}.
+     */
+    private static CompletableFuture<KafkaOffset> beyondTheEnd(
+            Call<OffsetCommitRequestData> call, KafkaOffset offset, Throwable refusal) {
+        return call.broker()
+                .coordinator
+                .find(call.broker(), call.caller(), call.request().groupId())
+                .thenCompose(stored -> stored.group.isKafkaJs(call.request().memberId())
+                        ? completedFuture(offset.beyond(call.connection().claims.endAtCommit(partitionOf(offset))))
+                        : CompletableFuture.failedFuture(refusal));
     }
 
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
@@ -237,6 +263,7 @@ final class Commits {
                             stored.group.begin(
                                     offsets.stream().map(KafkaOffset::feed).toList(), line);
                         }
+                        stored.keepOwnStarts(call);
                         return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                     }
                     // An offset of a dropped feed sends the group to the new one's beginning, unless it has got
@@ -261,7 +288,7 @@ final class Commits {
         Claims claims = call.connection().claims;
         long origin =
                 claims.isOfADroppedFeed(name, offset.offset()) ? ~offset.identity() : claims.originOf(name, guess);
-        return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
+        return offset.inFeed(origin);
     }
 
     /** A member that is expelled forgets its positions, joins again, and is sent to the new feed's beginning. */
@@ -297,7 +324,7 @@ final class Commits {
                                 each.generation() != last.number(),
                                 hasProgress,
                                 Math.min(each.lostAfter(), record.lostAfter(each.givenAt())),
-                                !record.members().isEmpty())));
+                                each.hasOwnStart(!record.members().isEmpty()))));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -323,7 +350,7 @@ final class Commits {
                         pasts.get(topic),
                         last.dropped().mayInclude(topic),
                         ticket.withLossAfter(record.lostAfter(KafkaDoubt.OPEN)),
-                        !record.members().isEmpty(),
+                        record,
                         isGuarded)
                 .thenCompose(found -> isGuarded ? refuseIfGone(call, found) : completedFuture(found))));
         return Futures.all(topics)
@@ -420,7 +447,7 @@ final class Commits {
             @Nullable Past past,
             boolean readADroppedFeed,
             GroupTicket ticket,
-            boolean hasMembers,
+            KafkaGroup record,
             boolean isGuarded) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
@@ -429,15 +456,22 @@ final class Commits {
                             .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
-                    return Futures.all(
-                                    partitions.stream()
-                                            .map(new StartOffsets(
-                                                    call.caller(), feed, stored, past, readADroppedFeed, ticket)::of)
-                                            .toList())
+                    return Futures.all(partitions.stream()
+                                    .map(new StartOffsets(
+                                            call.caller(),
+                                            call.client(),
+                                            record.start(),
+                                            feed,
+                                            stored,
+                                            past,
+                                            readADroppedFeed,
+                                            ticket)::of)
+                                    .toList())
                             .thenCompose(found -> {
+                                noteOwnStarts(call, feed, partitions, found);
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())
                                         .filter(i -> past != null
-                                                && hasMembers
+                                                && !record.members().isEmpty()
                                                 && (found.get(i).isFirst()
                                                         || (isGuarded
                                                                 && found.get(i).offset() != NO_OFFSET)))
@@ -479,6 +513,16 @@ final class Commits {
                                                 .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()))
                                         .toList()))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static void noteOwnStarts(
+            Call<OffsetFetchRequestData> call, Feed feed, List<Integer> partitions, List<Start> found) {
+        for (int i = 0; i < found.size(); i++) {
+            int partition = partitions.get(i);
+            if (found.get(i).equals(Start.NONE) && partition >= 0 && partition < Topics.partitionsOf(feed)) {
+                call.connection().claims.ownStarts.onNoOffset(call.request().groupId(), feed.name(), partition);
+            }
+        }
     }
 
     /**
