@@ -159,10 +159,7 @@ final class TrimProposer {
         lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
         long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
         pending(shard, through);
-        PendingTrim due = pendingTrims.stream()
-                .filter(pending -> now >= pending.atMicros)
-                .reduce((first, later) -> later)
-                .orElse(null);
+        PendingTrim due = dueTrim();
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
             long pending = Math.max(due.through, through);
             notingInHaste = afterNotes(
@@ -170,7 +167,9 @@ final class TrimProposer {
                     Retention.ROUND_MICROS,
                     () -> trim(shard, wish.settings(), due, pending));
         } else if (due != null && !isStalledByFullDisks && noting.isDone()) {
-            noteAndTrim(shard, wish.settings(), due);
+            noting = settingsCheck // The notes need every move that the trim passes.
+                    .catchUp()
+                    .thenCompose(mayTrim -> mayTrim ? noteAndTrim(shard, wish.settings()) : CompletableFuture.completedFuture(false));
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
@@ -193,18 +192,25 @@ final class TrimProposer {
         return pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().through;
     }
 
-    /** The notes make errors exact, which is not worth outgrowing the size or the grace. They need every move that the trim passes. */
-    private void noteAndTrim(Shard shard, ClusterSettings settings, PendingTrim pending) {
+    private @Nullable PendingTrim dueTrim() {
+        return pendingTrims.stream()
+                .filter(pending -> context.loop().nowMicros() >= pending.atMicros)
+                .reduce((first, later) -> later)
+                .orElse(null);
+    }
+
+    /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
+    private CompletableFuture<Boolean> noteAndTrim(Shard shard, ClusterSettings settings) {
+        PendingTrim due = dueTrim();
+        if (due == null || !settings.equals(decidedUnder)) {
+            return CompletableFuture.completedFuture(false);
+        }
         long graceMicros =
                 settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
-        noting = settingsCheck
-                .catchUp()
-                .thenCompose(mayTrim -> mayTrim && pendingTrims.contains(pending)
-                        ? afterNotes(
-                                notes.noteThrough(shard, pending.through),
-                                Math.max(Retention.ROUND_MICROS, graceMicros),
-                                () -> trim(shard, settings, pending, 0))
-                        : CompletableFuture.completedFuture(false));
+        return afterNotes(
+                notes.noteThrough(shard, due.through),
+                Math.max(Retention.ROUND_MICROS, graceMicros),
+                () -> trim(shard, settings, due, 0));
     }
 
     private CompletableFuture<Boolean> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
