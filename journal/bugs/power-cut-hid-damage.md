@@ -1,4 +1,4 @@
-# After a power cut, recent damage passed for a torn write (partly open)
+# After a power cut, recent damage passed for a torn write
 
 **Found by** reading, and then shown in the simulation. A write was on two disks. One was emptied, and the other lost power and had that record damaged. The shard went on without the write and told nobody, where two lost disks should make it wait for an operator.
 
@@ -8,7 +8,7 @@
 
 **Cost.** One thread, and up to four syncs a second on a node that is written to. No commit waits for them. Not timed.
 
-**What is left.** The last quarter of a second. A damaged last record and a torn one are the same bytes, so only a second sync before each acknowledgement could tell them apart.
+**What was left,** until [commits got tails](../torn-or-damaged.md). The last quarter of a second. A damaged last record and a torn one are the same bytes, so only a second sync before each acknowledgement could tell them apart.
 That would double every write's wait for the disk, for a case beyond the limit of one lost disk. To call every torn end damage would need an operator after an ordinary power cut.
 
 **An attempt that worked, and was not landed.** With one changed line in `Journal`, every commit synced its mark, as those of an only copy do. `soIsDamageToTheLastWrite` then passed, and `CostTest` failed for the doubled syncs.
@@ -45,7 +45,7 @@ In the lead's benchmark it was cheap. These are three runs each of Tidewell, in 
 | Readers' p99, ms | 37.9, 37.9, 37.6 | 39.4, 39.2, 37.6 |
 | Servers' cores | 7.3, 7.1, 7.1 | 7.3, 7.4, 6.8 |
 
-Because of the four tests the fix was not landed, and the bug stays open. It needs shorter waits behind a flood on slow disks, a setup for `ConsentTest` that does not rest on the race, and the cause of the readers' excess.
+Because of the four tests the fix was not landed, and the bug stayed open. It needs shorter waits behind a flood on slow disks, a setup for `ConsentTest` that does not rest on the race, and the cause of the readers' excess.
 The session had 25 minutes for this, and a run of the suites took 11, so none of these was tried. Nor were the tests on real nodes, or full disks that copy on write, where a mark without room would hold up commits.
 
-**Tests.** `TwoLostDisksTest.soDoesOneThatIsDamagedAfterAPowerCut` failed without the fix. `TornOrDamagedTest.soIsDamageToTheLastWrite` is expected to fail.
+**Tests.** `TwoLostDisksTest.aJournalThatIsDamagedAfterAPowerCutCountsAsALostDisk` failed without the fix. `soIsDamageToTheLastWrite` is now `TornOrDamagedTest.damageToTheLastWriteBeforeAPowerCutIsNoticed`.
