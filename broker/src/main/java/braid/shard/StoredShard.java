@@ -4,10 +4,11 @@ import braid.history.Manifest;
 import braid.history.StoredHistory;
 import braid.host.Disk;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
-import braid.model.Run;
+import braid.model.RunIndex;
 import braid.model.Stamps;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
@@ -17,14 +18,16 @@ import braid.replication.StoredLog;
 import braid.shard.Registers.Register;
 import braid.wire.Records;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A replica in the folder of a stopped node, with its whole log applied: any entry may have been acknowledged. Reading it changes
+ * A replica that is stopped or set aside, with its whole log applied: any entry may have been acknowledged. Reading it changes
  * nothing, and blocks.
  */
 public final class StoredShard {
@@ -33,8 +36,10 @@ public final class StoredShard {
     private final LiveLogs unsealed;
     private final Registers registers;
     private final StepFunction termIds;
+    private final long lastStamp;
+    private @Nullable Dates dates;
 
-    private StoredShard(Disk disk, StoredLog log) {
+    public StoredShard(Disk disk, StoredLog log) {
         Checkpoint checkpoint = log.checkpoint();
         Shard.Saved saved = checkpoint == null ? null : Records.decode(Shard.Saved.class, checkpoint.state());
         Manifest manifest = saved == null ? Manifest.EMPTY : Manifest.decode(saved.logs());
@@ -43,7 +48,9 @@ public final class StoredShard {
         this.unsealed = new LiveLogs(manifest.lastPositions(), new Visits());
         this.registers = new Registers(saved == null ? List.of() : saved.registers());
         ProducerStates sessions = new ProducerStates(saved == null ? ProducerStates.Saved.NONE : saved.sessions());
-        this.termIds = new LogMarks(saved == null ? null : saved.marks()).epochs;
+        LogMarks marks = new LogMarks(saved == null ? null : saved.marks());
+        this.termIds = marks.epochs;
+        this.dates = marks.dates();
         long last = checkpoint == null ? Stamps.NONE : checkpoint.stamp();
         for (Entry entry : log.entries()) {
             if (entry.termStart() != null) {
@@ -57,10 +64,13 @@ public final class StoredShard {
                 new Sequencer().apply(entry.stamp(), append.batches(), sessions, unsealed::append);
             } else if (command instanceof Command.Update update && registers.refusalOf(update) == null) {
                 registers.apply(entry.stamp(), update.puts());
+            } else if (command instanceof Command.Redate redate) {
+                dates = redate.dates();
             } else if (entry.termStart() != null) {
                 sessions.forgetByCountOnly();
             }
         }
+        this.lastStamp = last;
     }
 
     /** Returns a folder's replicas, the catalog's first. */
@@ -79,6 +89,11 @@ public final class StoredShard {
         return (int) termIds.at(stamp).value();
     }
 
+    /** Returns the time of the log's last entry. A log of a release up to 0.6.1 goes by its catalog's dates and epoch. */
+    Instant lastWrite(Dates inherited, long catalogEpoch) {
+        return (dates != null ? dates : DateNote.datesIn(registers, inherited, catalogEpoch)).timeOf(lastStamp);
+    }
+
     public List<Register> registers() {
         return registers.under("");
     }
@@ -92,6 +107,10 @@ public final class StoredShard {
                 .toList();
     }
 
+    public boolean hasChangeAfter(int table, long stamp) {
+        return stamp < unsealed.lastStamp() && unsealed.hasChangedAfter(partitionsOf(table), stamp);
+    }
+
     /** Returns whether a table is sure to have had a change up to a stamp. It reads only the later ones. */
     public boolean hasChangeThrough(int table, long stamp) throws IOException {
         if (stamp == Stamps.NONE || stamp < history.manifest().trimmedThrough()) {
@@ -99,9 +118,11 @@ public final class StoredShard {
         }
         Set<Long> begunLater = new HashSet<>();
         try {
-            read(table, stamp, run -> {
-                if (run.firstSequence() == 1) {
-                    begunLater.add(run.partition());
+            read(table, stamp, piece -> {
+                for (RunIndex run = piece.runIndex(); run.next(); ) {
+                    if (run.firstSequence() == 1) {
+                        begunLater.add(run.partition());
+                    }
                 }
             });
         } catch (BraidException damaged) {
@@ -112,12 +133,15 @@ public final class StoredShard {
     }
 
     /** Hands over a table's retained changes after a stamp, in the order in which they were saved. */
-    public void read(int table, long after, Consumer<Run> use) throws IOException {
-        PartitionSet partitions = PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
-        Consumer<Piece> expand = piece -> Piece.runsOf(List.of(piece)).forEach(use);
-        history.read(partitions, after, expand);
+    public void read(int table, long after, Consumer<Piece> use) throws IOException {
+        PartitionSet partitions = partitionsOf(table);
+        history.read(partitions, after, use);
         unsealed.piecesAfter(Math.max(after, history.manifest().through())).stream()
-                .filter(piece -> piece.hasAny(run -> partitions.contains(run.partition())))
-                .forEach(expand);
+                .filter(piece -> partitions.contains(piece.partition()))
+                .forEach(use);
+    }
+
+    private static PartitionSet partitionsOf(int table) {
+        return PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
     }
 }

@@ -8,7 +8,9 @@ import braid.model.BraidException;
 import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Partitioner;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
+import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -33,6 +35,7 @@ import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SetEarliest;
+import braid.protocol.AdminProtocol.SetPartitioner;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.FoundingProtocol.Founded;
@@ -64,19 +67,29 @@ public final class Admin {
 
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
+    private final boolean unaligned;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null));
+        this(client, () -> CompletableFuture.completedFuture(null), false);
     }
 
-    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
+    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean unaligned) {
+        this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check);
+        return new Admin(client, check, unaligned);
+    }
+
+    /**
+     * Returns an admin whose new tables and feeds get a Kafka topic even if a key's partition there differs from that in other
+     * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
+     */
+    public Admin unaligned() {
+        return new Admin(client, stillWanted, true);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -90,7 +103,14 @@ public final class Admin {
      * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
      */
     public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams))
+        return createTable(name, partitions, delimiter, streams, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's Kafka producers must place keys. */
+    public CompletableFuture<Feed> createTable(
+            String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
+        return once(ticket ->
+                        new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
                 .thenApply(Created::feed);
     }
 
@@ -102,8 +122,23 @@ public final class Admin {
      * @param partitions up to 4,096, or {@link #DEFAULT_STREAMS}
      */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true))
+        return createPinnedTable(name, partitions, Partitioner.AUTO);
+    }
+
+    /** Does the same, and says how the table's producers must place keys. */
+    public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true, partitioner, unaligned))
                 .thenApply(Created::feed);
+    }
+
+    /** Says how a table's Kafka producers must place keys from now on. In a pinned table, saved keys stay where they are. */
+    public CompletableFuture<Feed> setPartitioner(String table, Partitioner partitioner) {
+        return once(ticket -> new SetPartitioner(ticket, table, partitioner)).thenApply(Created::feed);
+    }
+
+    /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */
+    public CompletableFuture<Feed> allowUnaligned(String feed) {
+        return once(ticket -> new AllowUnaligned(ticket, feed)).thenApply(Created::feed);
     }
 
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
@@ -112,7 +147,7 @@ public final class Admin {
 
     /** Creates a feed over the history that the tables have. With prefixes, it has only the keys that start so. */
     public CompletableFuture<Feed> createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
-        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams))
+        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams, unaligned))
                 .thenApply(Created::feed);
     }
 

@@ -175,11 +175,14 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUP_BEHIND,
         LAG_UNKNOWN,
         RECORDS_DROPPED,
+        PRODUCERS_WAITING,
         KEYS_PLACED_APART,
+        PARTITIONER_UNKNOWN,
         HELD_BACK,
         TOKENS_SUSPENDED,
         DISK_HUNG,
-        AWAITS_CONSENT,
-        ROLLED_BACK
+        LOST_CHANGES,
+        ROLLED_BACK,
+        GROUPS_IN_DOUBT
     }
 }

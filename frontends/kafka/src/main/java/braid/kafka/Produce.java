@@ -207,10 +207,14 @@ final class Produce {
 
     /** A producer with acks=0 has reported its records as sent and hears no refusal, so they are saved as they come. */
     private @Nullable CompletableFuture<?> checkKeyOrder(Feed table, Sent sent, Decoded decoded) {
+        Feed current = call.broker().context.current(table);
         try {
-            return isPinned(table)
-                    ? call.broker().keyPlacement.admit(call, table, sent.partition(), decoded.changes())
-                    : call.broker().keyOrder.admit(sent, decoded.changes());
+            if (!isPinned(table) && current.keyRule() == null) {
+                return call.broker().keyOrder.admit(sent, decoded.changes());
+            }
+            CompletableFuture<?> proposal =
+                    call.broker().keyPlacement.admit(call, current, sent.partition(), decoded.changes());
+            return call.request().acks() == 0 ? null : proposal;
         } catch (BraidException disorder) {
             if (call.request().acks() != 0) {
                 throw disorder;
@@ -249,12 +253,14 @@ final class Produce {
         int partition = answer.index();
         Asked asked = new Asked(new Place(table.id(), partition), decoded, answer);
         numbered.add(asked);
+        Outbox.IntakeId intake = Outbox.IntakeId.of(table, partition);
+        call.connection().departure.onWrite(intake.shardAmong(table.shards()));
         Client client = call.isFromJava() ? Client.JAVA : call.isFromLibrdkafka() ? Client.LIBRDKAFKA : Client.OTHER;
         return call.caller()
                 .outbox
                 .add(
                         call.connection().errand,
-                        Outbox.IntakeId.of(table, partition),
+                        intake,
                         new ProducerBatch(
                                 table.id(),
                                 partition,

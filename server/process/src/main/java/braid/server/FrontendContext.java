@@ -9,6 +9,7 @@ import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.model.Feed;
 import braid.node.Node;
+import braid.peer.NodeContext;
 import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -17,9 +18,11 @@ import braid.shard.Confirmations;
 import braid.topic.Deliveries;
 import braid.topic.Deliveries.Reached;
 import braid.topic.Deliveries.Recipient;
+import braid.topic.ProducerRoster;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -41,6 +44,7 @@ public final class FrontendContext {
     private final EventExecutor thread;
     private final Confirmations confirmations;
     private volatile int recoveries;
+    private volatile Map<Integer, Feed> tables = Map.of();
     private volatile boolean hasGroupsInDoubt;
 
     /** {@code thread} is the loop as Netty sees it. */
@@ -50,7 +54,7 @@ public final class FrontendContext {
         this.network = network;
         this.thread = thread;
         this.confirmations = new Confirmations(shared.node.context());
-        shared.node.context().loop().execute(this::followRecoveries);
+        shared.node.context().loop().execute(this::followCatalog);
     }
 
     public Loop loop() {
@@ -104,6 +108,12 @@ public final class FrontendContext {
         shared.node.context().counters().droppedProducers().add();
     }
 
+    /** See {@link ProducerRoster#announceDeparture}. */
+    public void onProducerLeft(int connection, BitSet intakes) {
+        NodeContext node = shared.node.context();
+        node.loop().execute(() -> ProducerRoster.announceDeparture(node, connection, intakes));
+    }
+
     public Tenants tenants() {
         return shared.node.context().counters().tenants();
     }
@@ -126,6 +136,17 @@ public final class FrontendContext {
     /** Returns how many forced recoveries the node has heard of. */
     public int recoveries() {
         return recoveries;
+    }
+
+    /** Returns a table's own feed as the node's catalog has it now. One that the catalog lacks is returned as it is. */
+    public Feed current(Feed table) {
+        Feed current = tables.get(table.id());
+        return current != null && current.identity() == table.identity() ? current : table;
+    }
+
+    /** Completes on the loop once the node's catalog has all that was decided before. */
+    public CompletableFuture<?> refreshCatalog() {
+        return atNode(() -> shared.node.context().catalog().refresh()).whenCompleteAsync((done, failure) -> {}, loop);
     }
 
     /** Returns whether one of so many recoveries, or a later one, may have lost groups for which no operator has accounted. */
@@ -204,14 +225,15 @@ public final class FrontendContext {
                 .thenCompose(admitted -> node.monitor().metrics()));
     }
 
-    private void followRecoveries() {
+    private void followCatalog() {
         Catalog catalog = shared.node.context().catalog();
-        Runnable count = () -> {
+        Runnable copy = () -> {
             hasGroupsInDoubt = !catalog.recoveriesWithGroupsInDoubt().isEmpty();
             recoveries = catalog.recoveries().size();
+            tables = catalog.tables();
         };
-        catalog.onChange(count);
-        count.run();
+        catalog.onChange(copy);
+        copy.run();
     }
 
     private <T> CompletableFuture<T> atNode(Supplier<CompletableFuture<T>> question) {

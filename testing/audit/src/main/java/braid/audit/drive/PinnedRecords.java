@@ -6,6 +6,7 @@ import braid.audit.record.Recorder;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.local.LocalCluster;
+import braid.model.Partitioner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ record PinnedRecords(Recorder recorder, LocalCluster cluster) {
     void run() throws InterruptedException {
         AuditLogin login = AuditLogin.to(cluster);
         try (BraidClient client = login.connect(cluster.servers(), FrontendProbe.TIMEOUT)) {
-            client.await(client.admin().createPinnedTable(TABLE, PARTITIONS));
+            client.await(client.admin().createPinnedTable(TABLE, PARTITIONS, Partitioner.ANY));
             Map<Integer, Long> offsets = writeThroughKills(client, login);
             for (int number = 0; number < PARTITIONS; number++) {
                 int partition = number;
