@@ -30,7 +30,12 @@ Three details keep the doubt rare and lasting.
 
 From `experiments/journal-commit/run`: 2,000 commits in a row on a virtual disk, five runs of each build in turn. These are microseconds from the append until the loop hears of the sync, as the range over the five runs.
 
-TABLE
+| Commit | 0.6.1, p10 | With tails, p10 | Two syncs, p10 | 0.6.1, median | With tails, median | Two syncs, median |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 bytes | 86 to 91 | 88 to 93 | 146 to 150 | 134 to 433 | 175 to 342 | 216 to 241 |
+| 30,000 bytes | 110 to 115 | 116 to 121 | 149 to 179 | 137 to 234 | 140 to 179 | 208 to 227 |
+
+The machine was saturated by other work, so the medians are mostly noise, and every build had a p99 of 4 to 18 ms. By the quickest tenth, the tail costs about 2 to 6 µs. A second sync costs about 60 µs on this disk, and a whole sync on any other.
 
 ## What it costs in service
 

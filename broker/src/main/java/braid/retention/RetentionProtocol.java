@@ -31,9 +31,9 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** No settings are in force before they are adopted, or while they are in doubt. Full disks can stall the catalog. */
+    /** No settings are in force before they are adopted, or while they are in doubt. */
     @Tag(114)
-    public record InForce(Schema.@Nullable Adopted adopted, boolean isStalled) implements Message {}
+    public record InForce(Schema.@Nullable Adopted adopted) implements Message {}
 
     /** Asks a replica which of its files are at least so old. The answer is the end of the last, or 0. */
     @Tag(620)

@@ -38,7 +38,11 @@ final class SettingsCheck {
 
     /** Returns whether these were in force at some moment after the call. Without an answer they were not. */
     CompletableFuture<Boolean> confirm(ClusterSettings settings) {
-        return nextAnswer()
+        if (nextAnswer == null) {
+            // All that ask in this turn of the loop share one request.
+            nextAnswer = completedFuture(new ReadSettings()).thenComposeAsync(this::ask, context.loop());
+        }
+        return nextAnswer
                 .thenCompose(answer -> {
                     Adopted adopted = answer.adopted();
                     return adopted == null || !adopted.settings().equals(settings)
@@ -46,23 +50,6 @@ final class SettingsCheck {
                             : adopted.commanded() ? completedFuture(true) : someFileAgrees(settings);
                 })
                 .exceptionally(unanswered -> false);
-    }
-
-    /** Refreshes this node's copy of the catalog, and returns whether a trim may go on. A stalled catalog needs one to get room. */
-    CompletableFuture<Boolean> catchUp() {
-        return context.catalog()
-                .refresh()
-                .thenApply(fresh -> true)
-                .exceptionallyCompose(failed -> nextAnswer().thenApply(InForce::isStalled))
-                .exceptionally(unanswered -> false);
-    }
-
-    /** All that ask in one turn of the loop share a request. */
-    private CompletableFuture<InForce> nextAnswer() {
-        if (nextAnswer == null) {
-            nextAnswer = completedFuture(new ReadSettings()).thenComposeAsync(this::ask, context.loop());
-        }
-        return nextAnswer;
     }
 
     /**
@@ -110,7 +97,6 @@ final class SettingsCheck {
         return current.thenApply(done -> new InForce(
                 context.catalog().get(Schema.DOUBT, "") == null
                         ? context.catalog().get(Schema.SETTINGS, "")
-                        : null,
-                isStalled));
+                        : null));
     }
 }

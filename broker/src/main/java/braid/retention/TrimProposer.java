@@ -159,7 +159,10 @@ final class TrimProposer {
         lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
         long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
         pending(shard, through);
-        PendingTrim due = dueTrim();
+        PendingTrim due = pendingTrims.stream()
+                .filter(pending -> now >= pending.atMicros)
+                .reduce((first, later) -> later)
+                .orElse(null);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
             long pending = Math.max(due.through, through);
             notingInHaste = afterNotes(
@@ -167,9 +170,7 @@ final class TrimProposer {
                     Retention.ROUND_MICROS,
                     () -> trim(shard, wish.settings(), due, pending));
         } else if (due != null && !isStalledByFullDisks && noting.isDone()) {
-            noting = settingsCheck // The notes need every move that the trim passes.
-                    .catchUp()
-                    .thenCompose(mayTrim -> mayTrim ? noteAndTrim(shard, wish.settings()) : CompletableFuture.completedFuture(false));
+            noteAndTrim(shard, wish.settings(), due);
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
@@ -192,28 +193,17 @@ final class TrimProposer {
         return pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().through;
     }
 
-    private @Nullable PendingTrim dueTrim() {
-        return pendingTrims.stream()
-                .filter(pending -> context.loop().nowMicros() >= pending.atMicros)
-                .reduce((first, later) -> later)
-                .orElse(null);
-    }
-
     /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
-    private CompletableFuture<Boolean> noteAndTrim(Shard shard, ClusterSettings settings) {
-        PendingTrim due = dueTrim();
-        if (due == null || !settings.equals(decidedUnder)) {
-            return CompletableFuture.completedFuture(false);
-        }
+    private void noteAndTrim(Shard shard, ClusterSettings settings, PendingTrim pending) {
         long graceMicros =
                 settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
-        return afterNotes(
-                notes.noteThrough(shard, due.through),
+        noting = afterNotes(
+                notes.noteThrough(shard, pending.through),
                 Math.max(Retention.ROUND_MICROS, graceMicros),
-                () -> trim(shard, settings, due, 0));
+                () -> trim(shard, settings, pending, 0));
     }
 
-    private CompletableFuture<Boolean> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
+    private CompletableFuture<?> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
         CompletableFuture<Boolean> waited =
                 Futures.within(context.loop(), patienceMicros, noted.thenApply(done -> true), false);
         Futures.whenDone(context.loop(), waited, inTime -> trim.run(), context.loop()::fail);

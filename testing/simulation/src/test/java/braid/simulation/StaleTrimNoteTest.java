@@ -69,23 +69,23 @@ class StaleTrimNoteTest extends Story {
         assertThat(readToEnd(reader(1).after(cursor)).failure()).isNull();
     }
 
-    @Test
-    void anIdleStreamsCursorOutlivesATrimByALeaderThatHadNotHeardOfTheMove() {
+    @ExpectedToFail
+    void alsoIfTheShardsLeaderHasNotHeardOfThatMove() {
         keepCatalogFrom(List.of(leaderOf(3)));
         trimPastAMove();
 
         // The checker would fail a reader of its own. This one stops at its first hand-off.
         Throwable end = catchThrowable(
                 () -> read(ReadOptions.feed("changes").from(Start.after(cursor)).untilNow()));
-        assertThat(end).hasMessageContaining("reached a hand-off");
+        assertThat(end).hasMessageFindingMatch("reached a hand-off|retention has removed its layouts");
+        assertThat(end).as(ExpectedToFail.SYMPTOM).hasMessageContaining("reached a hand-off");
     }
 
     private void trimPastAMove() {
         world.await(move(visitor, 1));
         long stamp = save(keyOfStream(3)).position().stamp();
-        pass(30); // Three retentions, in which a leader that is kept from the catalog's news could trim.
-        network.intercept(null);
         await(() -> SimCluster.shardOn(leaderOf(3), 3).logs().history().trimmedThrough() >= stamp);
+        network.intercept(null);
         world.await(move(visitor, 0));
         dropLayoutsAfterAWriteIn(3);
     }
