@@ -10,6 +10,10 @@ A floor counts for all streams, and `Pruner` makes it their horizon. The seed pa
 
 This is the outcome of [a hasty trim](hasty-trim-expired-a-cursor.md), with another trigger.
 
-**Fix.** None was tried, since the system was frozen. The catalog's answer to `SettingsCheck` could name its version, and a leader whose copy is older could fetch it and make the notes before it trims.
+**An attempt that worked, and was not kept.** The leader refreshed its copy before it made the notes, and did not trim if that failed, unless full disks had stalled the catalog. The test below then passed, once it no longer waited for a trim while it withheld the news.
+The first build chose the trim before the refresh, so a follower's wish that came in those 2 ms waited a round, and `KeptJournalTest` found 17.2 MB kept where it allows 16. Choosing afterwards cured that.
+
+But `PruningTest.aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged` needs shards that trim while their nodes get no news. With the news kept from just one node that leads nothing, the reader simply got its change, and the test showed nothing.
+That test guards against a skip, and this bug is only a needless error, so the attempt waits for another way to stage it. It also stops a node's trims whenever its refresh fails.
 
 **Test.** `StaleTrimNoteTest.alsoIfTheShardsLeaderHasNotHeardOfThatMove`, which is expected to fail. The case before it is the same without the lag, and passes.
