@@ -63,7 +63,6 @@ record SegmentHeader(long number, long floor, int salt, int version) {
                     "The file %s has format version %d, but this program reads up to %d. Run the release that wrote it."
                             .formatted(name, version, StoredVersion.CURRENT));
         }
-        return new SegmentHeader(
-                in.readFixed(8), in.readFixed(8), (int) in.readFixed(4), (int) version);
+        return new SegmentHeader(in.readFixed(8), in.readFixed(8), (int) in.readFixed(4), (int) version);
     }
 }

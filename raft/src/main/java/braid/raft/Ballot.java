@@ -72,7 +72,8 @@ final class Ballot {
     private List<Integer> lostVoters() {
         boolean oneIsBlank = votes.values().stream().anyMatch(cast -> cast.vote.blank());
         return votes.entrySet().stream()
-                .filter(each -> each.getValue().vote.blank() || (oneIsBlank && each.getValue().vote.doubtful()))
+                .filter(each -> each.getValue().vote.blank()
+                        || (oneIsBlank && each.getValue().vote.doubtful()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

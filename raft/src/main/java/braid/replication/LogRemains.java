@@ -57,8 +57,8 @@ final class LogRemains {
         List<Entry> log = unbroken();
         long highest = log.stream().mapToLong(Entry::term).reduce(Math.max(term, base().term()), Math::max);
         List<Stored> records = new ArrayList<>();
-        records.add(
-                new Stored.State(shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true, false)));
+        records.add(new Stored.State(
+                shard, new HardState(highest, false, false, Members.of(List.of(node)), null, true, false)));
         if (checkpoint != null) {
             records.add(new Stored.Saved(shard, checkpoint, true));
         }

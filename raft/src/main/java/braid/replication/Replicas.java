@@ -137,7 +137,8 @@ public final class Replicas {
             replicas.all.forEach(replica -> replica.touch().onDamaged());
         }
         if (journal.endedInDoubt()) {
-            LOG.info("The journal ends in a write that is torn or damaged. Until its replicas have caught up, they cannot make up for an empty disk.");
+            LOG.info(
+                    "The journal ends in a write that is torn or damaged. Until its replicas have caught up, they cannot make up for an empty disk.");
             replicas.all.forEach(replica -> replica.touch().onDoubtful());
         }
         journal.markEndWhile(replicas::hasOnlyCopy);

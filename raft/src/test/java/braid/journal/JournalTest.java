@@ -221,7 +221,9 @@ class JournalTest {
         earlier.setFixed(28, earlier.view().slice(0, 28).checksum(), 4);
         try (Disk.File file = disk.open("journal-0")) {
             file.write(0, earlier.view());
-            file.write(SegmentHeader.BYTES + Frame.OVERHEAD + "old".length(), Bytes.of(new byte[Frame.OVERHEAD])); // It wrote no tail.
+            file.write(
+                    SegmentHeader.BYTES + Frame.OVERHEAD + "old".length(),
+                    Bytes.of(new byte[Frame.OVERHEAD])); // It wrote no tail.
             file.sync();
         }
 

@@ -332,7 +332,8 @@ final class FuzzRun {
         }
         int best = replicaNodes(shard)
                 .boxed()
-                .max(Comparator.<Integer>comparingLong(node -> status(node, shard).lastTerm())
+                .max(Comparator.<Integer>comparingLong(
+                                node -> status(node, shard).lastTerm())
                         .thenComparingLong(node -> status(node, shard).lastIndex()))
                 .orElseThrow();
         cluster.trace(best, "is recovered by force");
@@ -344,7 +345,8 @@ final class FuzzRun {
                 && damaged != NOBODY
                 && status(damaged, shard) != null
                 && status(damaged, shard).blank()
-                && replicaNodes(shard).anyMatch(node -> node != damaged && status(node, shard).doubtful());
+                && replicaNodes(shard)
+                        .anyMatch(node -> node != damaged && status(node, shard).doubtful());
     }
 
     private IntStream replicaNodes(int shard) {

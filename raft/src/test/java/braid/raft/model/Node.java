@@ -110,7 +110,15 @@ final class Node implements Cloneable {
 
     long fingerprint() {
         long small = State.pack(term, heard, heardTrusted, unheard, unheardTerm, highestTerm, trustIndex, commit);
-        long role = State.pack(phase.name().charAt(0), trusted ? 1 : 0, voted ? 1 : 0, stuckInTerm, heardUnsaved, (blank ? 2 : 0) + (doubtful ? 1 : 0), heardBlank, heardDoubtful);
+        long role = State.pack(
+                phase.name().charAt(0),
+                trusted ? 1 : 0,
+                voted ? 1 : 0,
+                stuckInTerm,
+                heardUnsaved,
+                (blank ? 2 : 0) + (doubtful ? 1 : 0),
+                heardBlank,
+                heardDoubtful);
         return State.mix(State.mix(State.mix(State.mix(log.id, role), small), saved), newest == null ? 0 : newest.id);
     }
 

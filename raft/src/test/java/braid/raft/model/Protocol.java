@@ -149,7 +149,12 @@ final class Protocol {
     }
 
     boolean isElected(Node candidate) {
-        return wins(candidate, candidate.heard, candidate.heardTrusted, candidate.heardUnsaved, areTwoLost(candidate.heardBlank, candidate.heardDoubtful));
+        return wins(
+                candidate,
+                candidate.heard,
+                candidate.heardTrusted,
+                candidate.heardUnsaved,
+                areTwoLost(candidate.heardBlank, candidate.heardDoubtful));
     }
 
     private boolean areTwoLost(int blank, int doubtful) {

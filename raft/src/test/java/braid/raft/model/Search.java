@@ -36,7 +36,14 @@ public final class Search {
     /** Arguments: the start, the bounds on nodes, terms, entries, restarts and stuck disks, and any rules to leave out. {@code -Ddamage=true} adds damaged last writes. */
     public static void main(String[] args) {
         int[] limits = Arrays.stream(args, 1, 6).mapToInt(Integer::parseInt).toArray();
-        Bounds bounds = new Bounds(Start.valueOf(args[0]), limits[0], limits[1], limits[2], limits[3], limits[4], Boolean.getBoolean("damage"));
+        Bounds bounds = new Bounds(
+                Start.valueOf(args[0]),
+                limits[0],
+                limits[1],
+                limits[2],
+                limits[3],
+                limits[4],
+                Boolean.getBoolean("damage"));
         Rule[] without = Arrays.stream(args, 6, args.length).map(Rule::valueOf).toArray(Rule[]::new);
         long began = System.nanoTime();
         Outcome outcome =
