@@ -36,6 +36,12 @@ The change added more code than it removed: the old rule was short because it gu
 
 **What is left.** The disk knows only the nodes of its time. It goes on if all of those answer and none has heard of later ones, or if the settings were rolled back with it.
 
+## Given-up nodes that start without their third
+
+Two given-up nodes that recorded the survivor as absent can elect a leader by themselves. They [asked around](asking-around.md) first, but took silence for no news. Now a shard that starts without one of its voters also waits until
+the catalog's leader has confirmed the node's copy. The catalog's own replicas cannot wait for that, so a given-up majority of the catalog still serves, as does one that never stopped.
+The sample of 12 nodes therefore stays: it is all that the catalog's replicas have. **Cost:** with the catalog down, one voter dead and the other two restarted, the shard waits for one of those to be mended. `ColdStartTest` has both sides.
+
 ## Newer folders among backups
 
 Two newer folders beside one backup are a [lookalike](lookalikes.md) of a backup in which one replica was behind. So the operator must say more: `braid node restore` takes the time of the backup, and refuses a folder with a later entry in any shard's log.

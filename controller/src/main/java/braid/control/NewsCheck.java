@@ -6,6 +6,7 @@ import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.raft.Raft;
+import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashSet;
 import java.util.List;
@@ -44,15 +45,47 @@ final class NewsCheck {
     }
 
     void start() {
-        replicas.askAroundBy(() -> {
-            // A round that a pause has interrupted may have heard only what was true before it.
-            long now = context.loop().nowMicros();
-            if (round.isDone() || now - roundBeganMicros > Raft.LONG_SILENCE_MICROS) {
-                roundBeganMicros = now;
-                round = askAllBut(new HashSet<>());
-            }
-            return round;
-        });
+        replicas.askAroundBy(this::askAround);
+        replicas.confirmBy(shard -> needsTheCatalog(shard)
+                ? whileItNeedsTheCatalog(shard).thenCompose(over -> askAround())
+                : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<?> askAround() {
+        // A round that a pause has interrupted may have heard only what was true before it.
+        long now = context.loop().nowMicros();
+        if (round.isDone() || now - roundBeganMicros > Raft.LONG_SILENCE_MICROS) {
+            roundBeganMicros = now;
+            round = askAllBut(new HashSet<>());
+        }
+        return round;
+    }
+
+    /**
+     * A silent voter may be the survivor of a recovery. So a shard that starts without it needs the word of the catalog's leader,
+     * and not just the silence of all who know better.
+     */
+    private boolean needsTheCatalog(int shard) {
+        ReplicaStatus own = replicas.status(shard);
+        return shard != Catalog.SHARD
+                && own != null
+                && !catalog.hasBeenCurrent()
+                && own.members().voters().stream()
+                        .anyMatch(node -> node != context.self() && replicas.reachedAs(node) == 0);
+    }
+
+    private CompletableFuture<Void> whileItNeedsTheCatalog(int shard) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        look(shard, over);
+        return over;
+    }
+
+    private void look(int shard, CompletableFuture<Void> over) {
+        if (needsTheCatalog(shard)) {
+            context.loop().schedule(Raft.TICK_MICROS, () -> look(shard, over));
+        } else {
+            over.complete(null);
+        }
     }
 
     /** A newer copy may name further addresses. */

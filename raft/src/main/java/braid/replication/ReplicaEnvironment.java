@@ -4,7 +4,7 @@ import braid.host.Loop;
 import braid.raft.Budgets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /**
  * What a node's replicas share.
@@ -22,5 +22,5 @@ record ReplicaEnvironment(
         Budgets budgets,
         Runnable wake,
         Runnable onElected,
-        Supplier<CompletableFuture<?>> askAround,
+        IntFunction<CompletableFuture<?>> askAround,
         BooleanSupplier expectsOneMoment) {}

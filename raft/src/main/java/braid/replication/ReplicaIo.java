@@ -197,7 +197,7 @@ final class ReplicaIo implements Environment {
     @Override
     public boolean hasAskedAround() {
         if (askedAround == null) {
-            askedAround = node.askAround().get();
+            askedAround = node.askAround().apply(shard);
             Futures.whenDone(node.loop(), askedAround, asked -> onAskedAround(), node.loop()::fail);
         }
         return askedAround.isDone();

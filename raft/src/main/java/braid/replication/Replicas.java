@@ -28,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ public final class Replicas {
 
     private SupersededListener superseded = (shard, node, term) -> {};
     private Supplier<CompletableFuture<?>> askAround = () -> CompletableFuture.completedFuture(null);
+    private IntFunction<CompletableFuture<?>> confirm = shard -> CompletableFuture.completedFuture(null);
     private BooleanSupplier expectsOneMoment = () -> false;
     private CompletableFuture<?> askedSincePause = CompletableFuture.completedFuture(null);
     private long awakeAtMicros = Long.MAX_VALUE;
@@ -96,7 +98,7 @@ public final class Replicas {
                 budgets,
                 this::wake,
                 () -> electionsWon++,
-                () -> askAround.get(),
+                shard -> askAround.get().thenCompose(asked -> confirm.apply(shard)),
                 () -> expectsOneMoment.getAsBoolean());
         absences = new MissingReplicas(surroundings, this::create);
     }
@@ -168,6 +170,11 @@ public final class Replicas {
     /** Sets what replicas wait for before they go on after a long silence. That may {@linkplain #setAside set them aside}. */
     public void askAroundBy(Supplier<CompletableFuture<?>> way) {
         askAround = way;
+    }
+
+    /** Sets what a shard's replica waits for besides, unless the silence was only a pause of its process. */
+    public void confirmBy(IntFunction<CompletableFuture<?>> way) {
+        confirm = way;
     }
 
     /** While a condition holds, the node stops if it has started from a copy that is newer than all other voters' disks. */
