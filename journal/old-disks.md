@@ -30,6 +30,7 @@ A disk from when the cluster had one node knows no other, so only the settings c
 | The command no longer outlasted a power cut of the catalog's survivor: 5 of 11 cases of `RecoverAllTest`. | A retry of an unfinished plan is the operator's word that its silent nodes are still gone. |
 | A survivor waited for ever for nodes that had come back at new addresses, since recording those takes a leader. | It believes their greetings while it waits. |
 | The independent test itself restarts a lone survivor on a moved folder, and expects service. | `accept-move` already says that no node has run since. It now vouches for the folder for one start. That also spares a careful operator a second recovery. |
+| In 1 of 60 later runs, a disk from a one-node cluster's first moments still served. Its saved copy of the catalog did not yet say that the cluster had formed. | The founders' check also goes by the catalog's log. |
 
 **Cost.** A lone survivor that restarts needs the other nodes or an operator. So does a first node whose newcomer dies before it votes; a second later the shard would have needed that node anyway. Growing from one node takes a restart.
 The change added more code than it removed: the old rule was short because it guessed.
@@ -46,6 +47,7 @@ The sample of 12 nodes therefore stays: it is all that the catalog's replicas ha
 
 Two newer folders beside one backup are a [lookalike](lookalikes.md) of a backup in which one replica was behind. So the operator must say more: `braid node restore` takes the time of the backup, and refuses a folder with a later entry in any shard's log.
 It goes by the shard's dates, since stamps stay ahead after the clocks have gone back. `OldDisks` checks that every snapshot passes at its own time, and that the latest folder does not.
+That check was at first exact, and 1 run in 300 was refused by 2 ms: an entry is dated at the end of its tick. The command stays exact, since its refusal names the time to give, and the check allows that tick.
 
 | Option that lost | Why |
 | --- | --- |

@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.metadata.CatalogSync;
 import braid.metadata.Editor;
@@ -57,7 +58,7 @@ public final class Control {
         spreader.start();
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
-        founders.start();
+        founders.start(shards.replicas().status(Catalog.SHARD));
         new NewsCheck(context, shards.replicas(), catalog, greeter, founders).start();
         NewestCensus newest = new NewestCensus(context.self(), catalog, surveyor, spreader);
         new OnlyVoterCheck(context, shards.replicas(), catalog, founders, newest).start();

@@ -11,7 +11,9 @@ import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.raft.Eras;
 import braid.recovery.Forks;
+import braid.replication.ReplicaStatus;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -74,12 +76,14 @@ final class Founders {
         this.addresses = context.config().founders();
     }
 
-    void start() {
+    /** The saved copy may be behind this node's {@code log} of the catalog, and not yet show that a cluster of one has formed. */
+    void start(@Nullable ReplicaStatus log) {
+        boolean wasAlone = log != null && log.members().isOnlyVoter(context.self()) && Eras.of(log.term()) == 0;
         cluster = catalog.cluster();
         startedWithCopy = cluster != 0;
         // Such a cluster is its own majority, so nothing else would keep it from serving.
-        folderInDoubt = catalog.charter().formed()
-                && !isMost(catalog.nodes() + catalog.retired().size());
+        folderInDoubt = (catalog.charter().formed() || wasAlone)
+                && !isMost(Math.max(1, catalog.nodes() + catalog.retired().size()));
         links.checkGreetings(this::onGreeting);
         catalog.onChange(this::reviewLinksIfClusterIsNew);
         context.loop().schedule(LISTENING_MICROS, () -> listened = true);

@@ -77,12 +77,14 @@ final class OldDisks {
         }
         awaitHealth();
         write();
+        long tickMicros = returning.node().context().tickMicros();
         boolean holdsAShard = returning.node().shards().all().stream().anyMatch(shard -> shard.id() != Catalog.SHARD);
 
         cluster.nodes.forEach(node -> node.host.crash());
         Snapshot old = cluster.pick(snapshots);
         SimDisk.Image latest = returning.host.disk().copy();
-        check(passesForABackup(old.image, old.taken), "A snapshot was refused as newer than it is", old.taken);
+        // An entry is dated at the end of the tick in which it is made.
+        check(passesForABackup(old.image, old.taken.plusNanos(tickMicros * 1000)), "A snapshot was refused as newer than it is", old.taken);
         check(
                 !holdsAShard || !passesForABackup(latest, old.taken),
                 "A newer folder has passed for a snapshot",
@@ -160,6 +162,7 @@ final class OldDisks {
             BackupCheck.requireTakenBy(disk, taken);
             return true;
         } catch (BraidException newer) {
+            log.accept(newer.getMessage());
             return false;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -97,9 +97,12 @@ class GrowthTest extends Story {
         assertNothingIsLost(0);
     }
 
-    @Test
-    void aRolledBackFolderFromWhenItsNodeWasAloneTakesNoWriteWhileItIsCutOff() {
-        beginAlone();
+    /** At first the folder's copy of the catalog is behind its log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRolledBackFolderFromWhenItsNodeWasAloneTakesNoWriteWhileItIsCutOff(int secondsOld) {
+        start(new Plan(1, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
+        pass(secondsOld);
         SimDisk.Image early = disk().copy();
         grow();
         cluster.nodes.forEach(node -> node.host.kill());
