@@ -84,7 +84,10 @@ final class OldDisks {
         Snapshot old = cluster.pick(snapshots);
         SimDisk.Image latest = returning.host.disk().copy();
         // An entry is dated at the end of the tick in which it is made.
-        check(passesForABackup(old.image, old.taken.plusNanos(tickMicros * 1000)), "A snapshot was refused as newer than it is", old.taken);
+        check(
+                passesForABackup(old.image, old.taken.plusNanos(tickMicros * 1000)),
+                "A snapshot was refused as newer than it is",
+                old.taken);
         check(
                 !holdsAShard || !passesForABackup(latest, old.taken),
                 "A newer folder has passed for a snapshot",
