@@ -25,7 +25,7 @@ Only the last was built. The others were given up on paper.
 ## How it works
 
 A leader whose stamps are 10 s ahead asks its shard's voters for their clocks, and needs most of them. If none bears the stamps out, it asks all other nodes, and waits 400 ms for them.
-It remembers a node that did, and asks that one first, so a lasting disagreement costs four messages a second. The boundary and the lead are whole seconds, so that leaders mostly make the same shift.
+It remembers a node that did, and asks that one first, so a lasting disagreement costs four messages a second. The boundary and the lead are rounded to 100 ms, so that leaders mostly make the same shift. Its maker tells all who answered.
 
 Before any entry, a leader compares its node's lead with its shard's. If the node's is greater, a `Redate` goes first, with a boundary at or above the shard's last change. Nothing waits for that entry.
 The lead reaches other nodes with the clocks' readings, with changes, with starts by time and through the catalog. The catalog's record dates only cursors, lag and messages, and leaders send it again if a recovery loses it.
@@ -47,6 +47,10 @@ Shifts of earlier releases are never converted on disk. A shard without a `Redat
 
 Asking the stream's present shards seemed enough for a start by time. But the gaps had been common to all shards, and are now each shard's own. A shard that the stream had left could hold a change that the start passed over.
 That was found by reading, and `ShardDatesTest.aStartByTimeGoesByTheShardsThatAStreamHasLeftToo` has it.
+
+At first writes waited only a second for the survey, and not at all after one that had decided nothing. Shifts were rounded up to whole seconds. In seed 5610276 of runs with clock faults, a leader that had not heard of a shift
+was raised to another shard's new stamps, and dated a change 1.09 s after any time that a clock had shown. Writes now wait until most voters have answered, whom a commit needs anyway. The finer rounding and the telling came with that.
+One case is narrowed and not closed: a leader whose own slow clock was just borne out can be raised before it hears of a shift, and dates by the old lead until its next survey.
 
 ## A slow leader stays a limit
 

@@ -37,6 +37,7 @@ final class ClockSurvey {
     private static final long MOST_LEAD_MILLIS = Duration.ofDays(20 * 365).toMillis();
 
     private static final long PATIENCE_MICROS = 400_000;
+    private static final long ROUND_MILLIS = 100;
 
     private final NodeContext context;
     private final IntConsumer onBorneOut;
@@ -58,6 +59,7 @@ final class ClockSurvey {
 
     static void serve(Shards shards, NodeContext context) {
         context.dispatcher().serve(ReadTimes.class, (link, read) -> {
+            context.catalog().hearOf(read.shifts());
             long highest = shards.all().stream()
                     .filter(shard -> shard.id() != Catalog.SHARD)
                     .mapToLong(shard -> shard.replica().lastStamp())
@@ -69,8 +71,11 @@ final class ClockSurvey {
         });
     }
 
-    /** Asks the shard's voters and the nodes that have borne stamps out before, and only then all others. Never fails. */
-    CompletableFuture<?> run(Shard shard, Collection<Integer> witnesses) {
+    /**
+     * Asks the shard's voters and the nodes that have borne stamps out before, and only then all others. Gives whether most
+     * voters have answered, and never fails.
+     */
+    CompletableFuture<Boolean> run(Shard shard, Collection<Integer> witnesses) {
         var members = shard.replica().members();
         CompletableFuture<Boolean> ofWitnesses = ask(witnesses.stream());
         CompletableFuture<Boolean> ofVoters = ask(members.voters().stream());
@@ -80,7 +85,7 @@ final class ClockSurvey {
                 .thenCompose(near -> members.hasMajority(answered::contains) && needsShift()
                         ? patiently(ask(context.catalog().members().stream().map(member -> member.node())))
                                 .thenRun(this::shiftIfAhead)
-                        : completedFuture(null));
+                        : completedFuture(null)).thenApply(done -> members.hasMajority(answered::contains));
     }
 
     private CompletableFuture<Boolean> patiently(CompletableFuture<Boolean> answers) {
@@ -90,7 +95,7 @@ final class ClockSurvey {
     private CompletableFuture<Boolean> ask(Stream<Integer> nodes) {
         return Futures.all(nodes.filter(asked::add)
                         .map(node -> context.peers()
-                                .call(node, new ReadTimes())
+                                .call(node, new ReadTimes(context.catalog().dates().shifts()))
                                 .thenAccept(times -> onAnswer(node, times))
                                 .exceptionally(silent -> null))
                         .toList())
@@ -109,13 +114,15 @@ final class ClockSurvey {
         }
     }
 
-    /** In whole seconds, leaders that do this at the same time mostly make the same shift. */
+    /** In round numbers, leaders that do this together mostly make one shift. The others hear of it before its stamps reach them. */
     private void shiftIfAhead() {
-        long boundaryMillis = nextSecond(Stamps.toMillis(highestStamp));
-        long lead = nextSecond(boundaryMillis - latestMillis());
+        long boundaryMillis = roundedUp(Stamps.toMillis(highestStamp));
+        long lead = roundedUp(boundaryMillis - latestMillis());
         if (needsShift()) {
             LOG.warn("All clocks have gone back. From now on stamps lead them by {}", Duration.ofMillis(lead));
             context.catalog().hearOf(List.of(new Dates.Shift(Stamps.ofMillis(boundaryMillis), lead)));
+            asked.clear();
+            var unused = ask(List.copyOf(answered).stream());
         }
     }
 
@@ -132,7 +139,7 @@ final class ClockSurvey {
                 / 1000;
     }
 
-    private static long nextSecond(long millis) {
-        return (millis / 1000 + 1) * 1000;
+    private static long roundedUp(long millis) {
+        return (millis / ROUND_MILLIS + 1) * ROUND_MILLIS;
     }
 }

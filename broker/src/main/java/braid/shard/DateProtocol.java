@@ -13,8 +13,9 @@ import java.util.List;
 
 /** How nodes find out that all clocks have gone back, and what that means for each shard. Tags 1060 to 1079. */
 public final class DateProtocol implements Vocabulary.Protocol {
+    /** Also tells of the shifts that the asker has heard of. */
     @Tag(1060)
-    public record ReadTimes() implements Request<NodeTimes> {}
+    public record ReadTimes(List<Shift> shifts) implements Request<NodeTimes> {}
 
     /** A node's clock, the highest stamp in its shards, and the shifts that it has heard of. */
     @Tag(1061)

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class StampClock {
     private static final long ASK_AGAIN_MICROS = 1_000_000;
     private static final long FORGET_MICROS = 10_000_000;
-    private static final long PATIENCE_MICROS = 1_000_000;
+    private static final long ASK_SOON_MICROS = 200_000;
+
+    /** Under a lead, a survey has found no need for a shift, though stamps were so far ahead of this clock. */
+    private record Verdict(long leadMillis, long aheadMillis, long atMicros) {}
 
     private final NodeContext context;
 
@@ -26,9 +29,7 @@ final class StampClock {
     private List<Integer> witness = List.of();
 
     private long askedAt = Long.MIN_VALUE / 2;
-    private long aheadWhenAsked;
-    private long leadWhenAsked;
-    private long waitUntil = Long.MIN_VALUE;
+    private Verdict verdict = new Verdict(0, 0, Long.MIN_VALUE / 2);
 
     StampClock(NodeContext context) {
         this.context = context;
@@ -57,8 +58,8 @@ final class StampClock {
     }
 
     /**
-     * Returns why a change should not get a stamp just now, or null. If the stamp is far ahead of the clock, changes wait a
-     * moment for the survey, or they would be misdated. If only this clock is behind, they do so once.
+     * Returns why a change should not get a stamp just now, or null. If the stamp is far ahead of the clock, changes wait
+     * for the survey, or they would be misdated. If only this clock is behind, they do so once.
      */
     @Nullable
     BraidException objectionTo(long stamp, Shard led) {
@@ -68,23 +69,20 @@ final class StampClock {
             return null;
         }
         long now = context.loop().nowMicros();
-        boolean isNews = now - askedAt >= FORGET_MICROS
-                || lead != leadWhenAsked
-                || ahead - aheadWhenAsked >= ClockSurvey.LEAST_STEP_MILLIS;
-        if (isNews || now - askedAt >= ASK_AGAIN_MICROS) {
-            waitUntil = isNews ? now + PATIENCE_MICROS : waitUntil;
-            aheadWhenAsked = isNews ? ahead : Math.max(ahead, aheadWhenAsked);
-            leadWhenAsked = lead;
+        boolean isBorneOut = lead == verdict.leadMillis
+                && ahead - verdict.aheadMillis < ClockSurvey.LEAST_STEP_MILLIS
+                && now - verdict.atMicros < FORGET_MICROS;
+        if (now - askedAt >= (isBorneOut ? ASK_AGAIN_MICROS : ASK_SOON_MICROS)) {
             askedAt = now;
             List<Integer> before = witness;
             witness = List.of();
             Futures.whenDone(
                     context.loop(),
                     new ClockSurvey(context, stamp, node -> witness = List.of(node)).run(led, before),
-                    done -> waitUntil = askedAt == now ? Long.MIN_VALUE : waitUntil,
+                    heard -> verdict = heard ? new Verdict(lead, ahead, context.loop().nowMicros()) : verdict,
                     context.loop()::fail);
         }
-        return now >= waitUntil
+        return isBorneOut
                 ? null
                 : new BraidException(
                         ErrorCode.UNAVAILABLE,

@@ -35,9 +35,9 @@ final class OneTimeTest extends Story {
         pass(1);
         setAllClocks(hoursMeanwhile);
         pass(1);
-        save(keyIn(0));
-        List<Instant> first = times();
         assertThat(isShiftRecorded()).isFalse();
+        assertANewChangeIsDated(hoursMeanwhile);
+        List<Instant> first = times();
 
         setAllClocks(0);
         await(this::isShiftRecorded);
@@ -54,7 +54,6 @@ final class OneTimeTest extends Story {
         delayClockReadings(4_000_000);
         setAllClocks(0);
         pass(2);
-        save(SHARDS, this::keyIn);
         List<Instant> first = times();
         assertThat(isShiftRecorded()).isFalse();
 

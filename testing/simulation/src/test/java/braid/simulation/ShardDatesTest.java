@@ -145,7 +145,7 @@ final class ShardDatesTest extends Story {
                 .filter(node -> node.node().shards().all().isEmpty())
                 .findFirst()
                 .orElseThrow();
-        keepCatalogFrom(List.of(spare));
+        keepCatalogFrom(List.of(spare), "ReadTimes");
         putDuringAndAfterALeap();
         pass(3);
         Instant wanted = put(1);
