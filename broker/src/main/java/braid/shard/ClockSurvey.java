@@ -85,7 +85,8 @@ final class ClockSurvey {
                 .thenCompose(near -> members.hasMajority(answered::contains) && needsShift()
                         ? patiently(ask(context.catalog().members().stream().map(member -> member.node())))
                                 .thenRun(this::shiftIfAhead)
-                        : completedFuture(null)).thenApply(done -> members.hasMajority(answered::contains));
+                        : completedFuture(null))
+                .thenApply(done -> members.hasMajority(answered::contains));
     }
 
     private CompletableFuture<Boolean> patiently(CompletableFuture<Boolean> answers) {
@@ -95,7 +96,9 @@ final class ClockSurvey {
     private CompletableFuture<Boolean> ask(Stream<Integer> nodes) {
         return Futures.all(nodes.filter(asked::add)
                         .map(node -> context.peers()
-                                .call(node, new ReadTimes(context.catalog().dates().shifts()))
+                                .call(
+                                        node,
+                                        new ReadTimes(context.catalog().dates().shifts()))
                                 .thenAccept(times -> onAnswer(node, times))
                                 .exceptionally(silent -> null))
                         .toList())

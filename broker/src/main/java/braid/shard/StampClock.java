@@ -79,7 +79,8 @@ final class StampClock {
             Futures.whenDone(
                     context.loop(),
                     new ClockSurvey(context, stamp, node -> witness = List.of(node)).run(led, before),
-                    heard -> verdict = heard ? new Verdict(lead, ahead, context.loop().nowMicros()) : verdict,
+                    heard -> verdict =
+                            heard ? new Verdict(lead, ahead, context.loop().nowMicros()) : verdict,
                     context.loop()::fail);
         }
         return isBorneOut
