@@ -22,6 +22,8 @@
         <module>server/process</module>
         <module>server/authority</module>
         <module>server/local</module>
+        <module>testing/postgres</module>
+        <module>sources/postgres</module>
         <module>frontends/http</module>
         <module>frontends/kafka</module>
         <module>testing/simulation</module>
@@ -77,6 +79,11 @@
                 <groupId>io.airlift</groupId>
                 <artifactId>aircompressor</artifactId>
                 <version>2.0.3</version>
+            </dependency>
+            <dependency>
+                <groupId>org.postgresql</groupId>
+                <artifactId>postgresql</artifactId>
+                <version>42.7.13</version>
             </dependency>
             <dependency>
                 <groupId>org.agrona</groupId>

@@ -18,12 +18,17 @@
         <dependency>
             <groupId>org.postgresql</groupId>
             <artifactId>postgresql</artifactId>
-            <version>42.7.13</version>
             <scope>runtime</scope>
         </dependency>
         <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-local</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-postgres-server</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>
         </dependency>

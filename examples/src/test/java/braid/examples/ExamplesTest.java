@@ -2,7 +2,6 @@ package braid.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -16,6 +15,7 @@ import braid.model.Cursor;
 import braid.model.Limits;
 import braid.model.Position;
 import braid.wire.Bytes;
+import braid.testing.postgres.Postgres;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ class ExamplesTest {
             process.destroyForcibly().waitFor();
         }
         if (postgres != null) {
-            postgres.stop();
+            postgres.close();
         }
     }
 
@@ -97,7 +97,7 @@ class ExamplesTest {
 
     @Test
     void aFeedReachesPostgresExactlyOnceThroughCrashesAndResizes(@TempDir Path folder) throws Exception {
-        startPostgres(folder);
+        postgres = new Postgres(folder);
         braid.admin().createTable("stock", 256).join();
         braid.admin().createFeed("changes", List.of("stock"), 4).join();
         try (Connection database = postgres.connect()) {
@@ -125,7 +125,7 @@ class ExamplesTest {
 
     @Test
     void aWorkerThatLostItsStreamCannotSave(@TempDir Path folder) throws Exception {
-        startPostgres(folder);
+        postgres = new Postgres(folder);
         braid.admin().createTable("prices", 1).join();
         braid.writer().put("prices", "milk", "89").join();
         try (Connection database = postgres.connect()) {
@@ -151,7 +151,7 @@ class ExamplesTest {
 
     @Test
     void aSessionThatFrozeWithTheCursorsRowDoesNotKeepItsSuccessorOut(@TempDir Path folder) throws Exception {
-        startPostgres(folder);
+        postgres = new Postgres(folder);
         try (Connection successor = postgres.connect();
                 Connection frozen = postgres.connect();
                 Statement sql = frozen.createStatement()) {
@@ -167,7 +167,7 @@ class ExamplesTest {
 
     @Test
     void theLongestKeyIsCopiedAlsoIntoATableThatHasAPrimaryKey(@TempDir Path folder) throws Exception {
-        startPostgres(folder);
+        postgres = new Postgres(folder);
         byte[] key = new byte[Limits.KEY_BYTES];
         new Random(1).nextBytes(key);
         braid.admin().createTable("long", 1).join();
@@ -186,7 +186,7 @@ class ExamplesTest {
 
     @Test
     void aKeyInTwoPartitionsEndsOnTheValueThatWasSavedLast(@TempDir Path folder) throws Exception {
-        startPostgres(folder);
+        postgres = new Postgres(folder);
         try (Connection database = postgres.connect()) {
             PostgresCopy.prepare(database);
 
@@ -214,14 +214,6 @@ class ExamplesTest {
                 true,
                 null,
                 Instant.EPOCH);
-    }
-
-    private void startPostgres(Path folder) throws Exception {
-        var binaries = Postgres.findBinaries();
-        assumeTrue(
-                binaries.isPresent() || System.getenv("BRAID_REQUIRE_TOOLS") != null,
-                "Install Debian's package postgresql to run this.");
-        postgres = Postgres.start(binaries.orElseThrow(), folder);
     }
 
     private Process launchCopy() throws IOException {

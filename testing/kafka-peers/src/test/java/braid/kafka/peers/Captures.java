@@ -3,6 +3,7 @@ package braid.kafka.peers;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.testing.postgres.Postgres;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.Reader;
@@ -111,7 +112,7 @@ abstract class Captures extends Copies {
     }
 
     String connector(String example, String... settings) throws IOException {
-        return configure(example, "database.port=" + postgres.port, String.join("\n", settings))
+        return configure(example, "database.port=" + postgres.port(), String.join("\n", settings))
                 .toString();
     }
 

@@ -1,8 +1,10 @@
-package braid.kafka.peers;
+package braid.testing.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import braid.local.Ports;
+import braid.local.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,18 +19,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A PostgreSQL server of the test's own, on loopback, with logical decoding. */
-final class Postgres implements AutoCloseable {
+/** A PostgreSQL server of a test's own, on loopback, with logical decoding. Its superuser needs no password. */
+public final class Postgres implements AutoCloseable {
     private static final Path DEBIAN_HOME = Path.of("/usr/lib/postgresql");
 
-    /** The server refuses to run as root. */
+    /** The server refuses to run as root, so root runs it as the account that its package made for it. */
     private static final boolean ROOT = System.getProperty("user.name").equals("root");
 
-    final int port = Peers.freePort();
-
+    private final int port = Ports.reserveOne();
     private final Path data;
 
-    Postgres(Path folder) throws IOException {
+    /** Makes a server in a new folder below this one, and starts it. Skips the test if none is installed. */
+    public Postgres(Path folder) throws IOException {
+        assumeTrue(
+                Path.of(locate("initdb")).isAbsolute() || Tools.has("initdb"),
+                "Install Debian's package postgresql to run this.");
         data = Files.createDirectory(folder.resolve("postgres"));
         if (ROOT) {
             Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx--x--x"));
@@ -36,11 +41,33 @@ final class Postgres implements AutoCloseable {
                     data, data.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
         }
         run("initdb", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--no-locale", "--no-sync");
-        String options = "-h 127.0.0.1 -p " + port + " -k '' -c wal_level=logical";
-        run("pg_ctl", "start", "--log=" + data.resolve("server.log"), "--options=" + options);
+        Files.writeString(data.resolve("pg_hba.conf"), """
+                host all postgres 127.0.0.1/32 trust
+                host all all 127.0.0.1/32 scram-sha-256
+                """);
+        Files.writeString(data.resolve("postgresql.auto.conf"), "wal_level = logical\n");
+        start();
     }
 
-    void execute(String sql) throws SQLException {
+    public int port() {
+        return port;
+    }
+
+    /** Returns the server's data folder. */
+    public Path data() {
+        return data;
+    }
+
+    /** Returns the JDBC address of the superuser. */
+    public String url() {
+        return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
+    }
+
+    public Connection connect() throws SQLException {
+        return DriverManager.getConnection(url() + "&socketTimeout=180");
+    }
+
+    public void execute(String sql) throws SQLException {
         try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
@@ -48,13 +75,13 @@ final class Postgres implements AutoCloseable {
     }
 
     /** Runs a file through psql, which gives each statement its own transaction. */
-    void executeFile(Path file) throws IOException {
+    public void executeFile(Path file) throws IOException {
         String database = "postgresql://postgres@127.0.0.1:" + port + "/postgres";
         run(new ProcessBuilder(locate("psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=" + file, database));
     }
 
     /** Returns the first column of each row. */
-    List<String> query(String sql) throws SQLException {
+    public List<String> query(String sql) throws SQLException {
         List<String> values = new ArrayList<>();
         try (Connection connection = connect();
                 Statement statement = connection.createStatement();
@@ -66,14 +93,24 @@ final class Postgres implements AutoCloseable {
         return values;
     }
 
-    @Override
-    public void close() throws IOException {
+    public void start() throws IOException {
+        String options = "-h 127.0.0.1 -p " + port + " -k ''";
+        run("pg_ctl", "start", "--log=" + data.resolve("server.log"), "--options=" + options);
+    }
+
+    /** Shuts the server down in good order. */
+    public void stop() throws IOException {
+        run("pg_ctl", "stop", "--mode=fast");
+    }
+
+    /** Ends the server at once. Its next start recovers from the write-ahead log. */
+    public void crash() throws IOException {
         run("pg_ctl", "stop", "--mode=immediate");
     }
 
-    private Connection connect() throws SQLException {
-        return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + port + "/?user=postgres&socketTimeout=" + Peers.PATIENCE.toSeconds());
+    @Override
+    public void close() throws IOException {
+        crash();
     }
 
     private void run(String program, String... arguments) throws IOException {
@@ -86,7 +123,9 @@ final class Postgres implements AutoCloseable {
     private static void run(ProcessBuilder command) throws IOException {
         Process process = command.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.onExit().join().exitValue()).as(output).isZero();
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(command.command() + " failed: " + output);
+        }
     }
 
     /** Debian keeps the server's programs off the PATH. */
