@@ -1,0 +1,123 @@
+package braid.postgres;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one database: copies its tables, and hands every change after that to a sink. It uses three connections, one
+ * of them for replication. Nothing is kept outside the sink and the slot, so another process can take over at any time.
+ */
+public final class Capture {
+    private static final Logger LOG = LoggerFactory.getLogger(Capture.class);
+    private static final long RECONNECT_MS = 500;
+
+    /**
+     * @param failure why it is not connected, if it is not
+     * @param heldWalBytes how much log the server keeps for the slot, as last seen
+     */
+    public record Status(Optional<String> failure, long heldWalBytes) {}
+
+    private final SourceConfig source;
+    private final ChangeSink sink;
+    private final Backfills backfills = new Backfills();
+    private volatile @Nullable String failure = "It has not connected yet.";
+    private volatile long heldWalBytes;
+
+    public Capture(SourceConfig source, ChangeSink sink) {
+        this.source = source;
+        this.sink = sink;
+    }
+
+    /** Prepares a new source: checks the database, makes the publication and the slot, and saves the first checkpoint. */
+    public static void create(SourceConfig source, ChangeSink sink) throws SQLException {
+        if (sink.load().isPresent()) {
+            throw SourceException.invalid("The source " + source.name() + " exists already.");
+        }
+        sink.save(History.begin(source)).join();
+    }
+
+    /**
+     * Lets a source go on whose history was lost. The next capture copies every table, and the sweep at the end of each
+     * copy removes the rows whose deletes were missed. No capture of the source may be running.
+     */
+    public static void repair(SourceConfig source, ChangeSink sink) throws SQLException {
+        sink.save(History.beginAgain(source, load(source, sink))).join();
+    }
+
+    /** Removes the slot and the publication, so that the server keeps no more log. No capture may be running. */
+    public static void drop(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            Slot.drop(database, source);
+            database.execute("DROP PUBLICATION IF EXISTS " + source.slot());
+        }
+    }
+
+    /**
+     * Captures until the thread is interrupted, and connects again whenever the database fails. Call it once.
+     *
+     * @throws SourceException if that cannot help
+     */
+    public void run() throws InterruptedException {
+        try {
+            Checkpoint start = load(source, sink);
+            Checkpoints checkpoints = new Checkpoints(sink, start);
+            Output output = new Output(sink, start.generation());
+            while (true) {
+                try {
+                    runSession(output, checkpoints);
+                } catch (SQLException e) {
+                    noteFailure(e);
+                }
+                checkpoints.awaitAll();
+                Thread.sleep(RECONNECT_MS);
+            }
+        } finally {
+            failure = "It has ended.";
+            backfills.end();
+        }
+    }
+
+    /** Has a table copied again, by its {@link Table#id}. Completes once the request would survive a crash. */
+    public CompletableFuture<Void> backfill(String table) {
+        return backfills.add(table);
+    }
+
+    /** The sink's latest checkpoint tells the rest: how far the source is, and what it copies or has suspended. */
+    public Status status() {
+        return new Status(Optional.ofNullable(failure), heldWalBytes);
+    }
+
+    private void runSession(Output output, Checkpoints checkpoints) throws SQLException, InterruptedException {
+        try (Database replication = Database.forReplication(source);
+                Database catalog = Database.forQueries(source);
+                Database queries = Database.forQueries(source);
+                Rounds rounds = new Rounds(queries, source)) {
+            SlotStream stream = new SlotStream(replication, catalog, source, checkpoints.saved());
+            catalog.execute("SET idle_session_timeout = 0");
+            ChangeJson json = new ChangeJson(source, new ValueFormats(catalog));
+            Session session = new Session(stream, rounds, json, output, checkpoints, backfills);
+            failure = null;
+            while (!Thread.interrupted()) {
+                session.step(bytes -> heldWalBytes = bytes);
+            }
+            throw new InterruptedException();
+        }
+    }
+
+    private void noteFailure(SQLException e) {
+        String message = String.valueOf(e.getMessage());
+        if (!message.equals(failure)) {
+            LOG.warn("The source {} will connect again: {}", source.name(), message);
+        }
+        failure = message;
+    }
+
+    private static Checkpoint load(SourceConfig source, ChangeSink sink) {
+        return sink.load()
+                .orElseThrow(() -> SourceException.invalid("The source " + source.name() + " has not been created."));
+    }
+}

@@ -1,0 +1,22 @@
+package braid.postgres;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where a capture's changes go. Only the capture's thread calls it. An exception, or a future that fails, ends the
+ * capture with nothing confirmed that was not saved, so a sink does its own retries.
+ */
+public interface ChangeSink {
+    /** Returns the latest checkpoint that was saved, by this process or an earlier one. */
+    Optional<Checkpoint> load();
+
+    /**
+     * Takes the next change, and may block. A new capture starts at the checkpoint, so the sink must drop the positions
+     * that it already has. It must save the changes of one key in order.
+     */
+    void accept(CapturedChange change) throws InterruptedException;
+
+    /** Saves the checkpoint once all changes and checkpoints before it are saved, and then completes. */
+    CompletableFuture<?> save(Checkpoint checkpoint);
+}

@@ -1,0 +1,42 @@
+package braid.postgres;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * All that a capture needs to go on after one transaction. It is plain data, which Jackson can write and read.
+ *
+ * @param lsn the end of that transaction's commit, up to which the slot may be confirmed
+ * @param commitMicros its commit time, by which it is recognized when the slot sends it again
+ * @param heardThroughMicros every commit that had returned by this time, on the database's clock, is before the
+ *     checkpoint. A table is complete up to it unless it is named in {@code suspended}, {@code copies} or {@code
+ *     rereads}.
+ * @param tables the tables being captured, by id. It is the same object until a definition changes.
+ * @param suspended why the other selected tables are not captured
+ * @param rereads for each table, the keys of the rows whose latest change lacked an unchanged large value
+ */
+public record Checkpoint(
+        Origin origin,
+        int generation,
+        long lsn,
+        long commitMicros,
+        long heardThroughMicros,
+        Map<String, Table> tables,
+        Map<String, Suspension> suspended,
+        Map<String, Copy> copies,
+        Map<String, Set<List<String>>> rereads) {
+
+    /** Which server, and which of its histories, the log's numbers belong to. */
+    public record Origin(String systemId, int timeline, long publicationVersion) {}
+
+    public record Suspension(Table table, String reason) {}
+
+    /**
+     * A copy of a table that is under way.
+     *
+     * @param after the key of the last row copied, or nothing at first
+     * @param again whether another copy has to follow
+     */
+    public record Copy(Position since, List<String> after, boolean again) {}
+}

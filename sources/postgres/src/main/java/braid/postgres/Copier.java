@@ -1,0 +1,176 @@
+package braid.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.postgres.CapturedChange.Op;
+import braid.postgres.Checkpoint.Copy;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends rows that are read by query, one chunk at a time, among the live changes. It copies whole tables, and rereads
+ * single rows whose change lacked an unchanged large value. The tables and the two kinds of work take turns.
+ */
+final class Copier {
+    /** Beyond this, a table is copied instead, which keeps the checkpoint small. */
+    private static final int MOST_REREADS = 10_000;
+
+    private final Output output;
+    private final ChangeJson json;
+    private final Visibility visibility;
+    private final Map<String, Copy> copies;
+    private final Map<String, Set<List<String>>> rereads = new LinkedHashMap<>();
+    private @Nullable Window window;
+    private boolean copiedLast;
+
+    Copier(Checkpoint start, Output output, ChangeJson json, Visibility visibility) {
+        this.output = output;
+        this.json = json;
+        this.visibility = visibility;
+        copies = new LinkedHashMap<>(start.copies());
+        start.rereads().forEach((table, keys) -> rereads.put(table, new LinkedHashSet<>(keys)));
+    }
+
+    Map<String, Copy> copies() {
+        return Map.copyOf(copies);
+    }
+
+    Map<String, Set<List<String>>> rereads() {
+        Map<String, Set<List<String>>> keys = new HashMap<>();
+        rereads.forEach((table, waiting) -> keys.put(table, Set.copyOf(waiting)));
+        return keys;
+    }
+
+    boolean hasWork() {
+        return !copies.isEmpty() || !rereads.isEmpty();
+    }
+
+    /** Starts from the first row, also if a copy is under way. Must be called at a marker. */
+    void startCopy(String table) {
+        forget(table);
+        copies.put(table, new Copy(output.nextPlace().position(), List.of(), false));
+        visibility.wantBarrier();
+    }
+
+    void forget(String table) {
+        copies.remove(table);
+        rereads.remove(table);
+        windowOn(table).ifPresent(Window::spoil);
+    }
+
+    /** The row was deleted, or sent whole. */
+    void onSettled(Table table, Row row) {
+        if (hasWork() || window != null) {
+            List<String> key = row.valuesOf(table.key());
+            windowOn(table.id()).ifPresent(open -> open.onReplaced(key));
+            cancelReread(table.id(), key);
+        }
+    }
+
+    /** The row was sent without some values. If it moved, those are not the values of any earlier row with its key. */
+    void onSentInPart(Table table, Row row, boolean moved, Position position) {
+        List<String> key = row.valuesOf(table.key());
+        if (moved) {
+            windowOn(table.id()).ifPresent(open -> open.onReplaced(key));
+        } else {
+            windowOn(table.id()).ifPresent(open -> open.onUpdatedInPart(key, row));
+        }
+        Set<List<String>> waiting = rereads.computeIfAbsent(table.id(), id -> new LinkedHashSet<>());
+        waiting.add(key);
+        if (waiting.size() > MOST_REREADS) {
+            rereads.remove(table.id());
+            // A copy that is under way goes on, or steady updates would keep it from ever ending.
+            copies.merge(
+                    table.id(),
+                    new Copy(position, List.of(), false),
+                    (running, fresh) -> new Copy(running.since(), running.after(), true));
+        }
+    }
+
+    /** Chooses the next chunk, and starts to watch the live changes of its table. */
+    Optional<Chunk.Request> openWindow(Map<String, Table> tables) {
+        if (!hasWork()) {
+            return Optional.empty();
+        }
+        copiedLast = rereads.isEmpty() || (!copies.isEmpty() && !copiedLast);
+        Chunk.Request request;
+        if (copiedLast) {
+            Map.Entry<String, Copy> turn = rotate(copies);
+            Table table = requireNonNull(tables.get(turn.getKey()));
+            request = new Chunk.Request(table, List.of(), turn.getValue().after(), visibility.demand());
+        } else {
+            Map.Entry<String, Set<List<String>>> turn = rotate(rereads);
+            List<List<String>> keys =
+                    turn.getValue().stream().limit(Chunk.MOST_KEYS).toList();
+            request =
+                    new Chunk.Request(requireNonNull(tables.get(turn.getKey())), keys, List.of(), visibility.demand());
+        }
+        window = new Window(request);
+        return Optional.of(request);
+    }
+
+    /** Sends the chunk, if there is one, at its marker. */
+    void closeWindow(Optional<Chunk> chunk) throws SQLException, InterruptedException {
+        Window closed = window;
+        window = null;
+        if (closed == null || closed.isSpoiled() || chunk.isEmpty()) {
+            return;
+        }
+        Table table = closed.request.table();
+        for (Row read : chunk.get().rows()) {
+            List<String> key = read.valuesOf(table.key());
+            Optional<Row> row = closed.bringUpToDate(key, read).filter(Row::isWhole);
+            if (row.isPresent()) {
+                output.hand(json.row(output.nextPlace(), Op.READ, table, row.get(), null));
+                cancelReread(table.id(), key);
+            }
+        }
+        if (closed.request.isCopy()) {
+            advance(table, chunk.get());
+        } else if (chunk.get().last()) {
+            // The other keys name no row, as when their text was changed by altering a type.
+            closed.request.keys().stream()
+                    .filter(key -> !closed.wasReplaced(key))
+                    .forEach(key -> cancelReread(table.id(), key));
+        }
+    }
+
+    private void advance(Table table, Chunk chunk) throws SQLException, InterruptedException {
+        Copy copy = requireNonNull(copies.remove(table.id()));
+        if (!chunk.last()) {
+            Row last = chunk.rows().get(chunk.rows().size() - 1);
+            copies.put(table.id(), new Copy(copy.since(), last.valuesOf(table.key()), copy.again()));
+            return;
+        }
+        output.hand(json.sweep(output.nextPlace(), table, copy.since()));
+        if (copy.again()) {
+            startCopy(table.id());
+        }
+    }
+
+    private void cancelReread(String table, List<String> key) {
+        Set<List<String>> waiting = rereads.get(table);
+        if (waiting != null && waiting.remove(key) && waiting.isEmpty()) {
+            rereads.remove(table);
+        }
+    }
+
+    private Optional<Window> windowOn(String table) {
+        return Optional.ofNullable(window).filter(open -> open.isOn(table));
+    }
+
+    /** Returns the first entry, and moves it to the end. */
+    private static <T> Map.Entry<String, T> rotate(Map<String, T> queue) {
+        Map.Entry<String, T> first = Map.Entry.copyOf(queue.entrySet().iterator().next());
+        queue.remove(first.getKey());
+        queue.put(first.getKey(), first.getValue());
+        return first;
+    }
+}

@@ -1,0 +1,108 @@
+package braid.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+
+/** A connection to a source's database. All of them print a value in the same way, whatever the server's defaults. */
+final class Database implements AutoCloseable {
+    /** How long the server may take to answer. */
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final String SETTINGS = """
+            SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3;
+            SET bytea_output = hex; SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off;
+            SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local; SET jit = off""";
+
+    interface RowReader<T> {
+        T read(ResultSet row) throws SQLException;
+    }
+
+    private final Connection connection;
+
+    private Database(SourceConfig source, Properties options) throws SQLException {
+        DatabaseUrl url = source.url();
+        options.putAll(url.tls());
+        options.setProperty("user", url.user());
+        options.setProperty("password", source.password().read());
+        options.setProperty("ApplicationName", source.slot());
+        options.setProperty("assumeMinServerVersion", "10");
+        options.setProperty("binaryTransfer", "false");
+        options.setProperty("socketTimeout", Long.toString(PATIENCE.toSeconds()));
+        connection = DriverManager.getConnection(
+                "jdbc:postgresql://" + url.host() + ":" + url.port() + "/" + URLEncoder.encode(url.database(), UTF_8),
+                options);
+        try {
+            execute(SETTINGS);
+        } catch (SQLException e) {
+            close();
+            throw e;
+        }
+    }
+
+    static Database forQueries(SourceConfig source) throws SQLException {
+        return new Database(source, new Properties());
+    }
+
+    static Database forReplication(SourceConfig source) throws SQLException {
+        Properties options = new Properties();
+        options.setProperty("replication", "database");
+        options.setProperty("preferQueryMode", "simple");
+        return new Database(source, options);
+    }
+
+    static String quote(String identifier) {
+        return '"' + identifier.replace("\"", "\"\"") + '"';
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** The server reads each parameter as text of the type that its place calls for. */
+    PreparedStatement prepare(String sql, List<?> parameters) throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        for (int i = 0; i < parameters.size(); i++) {
+            statement.setObject(i + 1, parameters.get(i).toString(), Types.OTHER);
+        }
+        return statement;
+    }
+
+    <T> List<T> rows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = prepare(sql, List.of(parameters));
+                ResultSet result = statement.executeQuery()) {
+            List<T> rows = new ArrayList<>();
+            while (result.next()) {
+                rows.add(reader.read(result));
+            }
+            return rows;
+        }
+    }
+
+    <T> T row(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        return rows(sql, reader, parameters).get(0);
+    }
+
+    /** Closes the socket without waiting for the server. Any thread may call it. */
+    @Override
+    public void close() throws SQLException {
+        connection.abort(Runnable::run);
+    }
+}

@@ -1,0 +1,36 @@
+package braid.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the changes and hands them to the sink. It outlives connections, so a reconnect hands nothing over twice. */
+final class Output {
+    private final ChangeSink sink;
+    private final int generation;
+    private Position handed = Position.BEFORE_ALL;
+    private PgOutput.@Nullable Begin transaction;
+    private long index;
+
+    Output(ChangeSink sink, int generation) {
+        this.sink = sink;
+        this.generation = generation;
+    }
+
+    void begin(PgOutput.Begin begin) {
+        transaction = begin;
+        index = 0;
+    }
+
+    ChangeJson.Place nextPlace() {
+        PgOutput.Begin begin = requireNonNull(transaction);
+        return new ChangeJson.Place(new Position(generation, begin.commitLsn(), index++), begin);
+    }
+
+    void hand(CapturedChange change) throws InterruptedException {
+        if (change.position().compareTo(handed) > 0) {
+            sink.accept(change);
+            handed = change.position();
+        }
+    }
+}

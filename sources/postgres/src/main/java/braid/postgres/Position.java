@@ -1,0 +1,31 @@
+package braid.postgres;
+
+import java.util.Comparator;
+import java.util.HexFormat;
+
+/**
+ * A change's place among those of its source. Positions rise, with gaps.
+ *
+ * @param generation rises with each repair, after which the log's numbers may begin lower
+ * @param lsn where the commit of the change's transaction is in the log
+ * @param index the change's place in that transaction
+ */
+public record Position(int generation, long lsn, long index) implements Comparable<Position> {
+    static final Position BEFORE_ALL = new Position(0, 0, 0);
+
+    private static final Comparator<Position> ORDER = Comparator.comparingInt(Position::generation)
+            .thenComparingLong(Position::lsn)
+            .thenComparingLong(Position::index);
+
+    @Override
+    public int compareTo(Position other) {
+        return ORDER.compare(this, other);
+    }
+
+    /** Returns text of a fixed length, which sorts as the positions do. */
+    @Override
+    public String toString() {
+        HexFormat hex = HexFormat.of();
+        return hex.toHexDigits(generation) + "-" + hex.toHexDigits(lsn) + "-" + hex.toHexDigits(index, 12);
+    }
+}

@@ -1,0 +1,147 @@
+package braid.postgres;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+
+/** A capture's work from one checkpoint until a connection fails. All that it learns after its last checkpoint dies with it. */
+final class Session {
+    /** Also how often the slot is inspected, and a checkpoint is saved while the stream lags. */
+    private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** The pause before a chunk that could not be read is asked for again. */
+    private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** A survey reads every table's definition, so it is rare unless the stream shows that one has changed. */
+    private static final long SURVEY_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final Checkpoint start;
+    private final SlotStream stream;
+    private final Rounds rounds;
+    private final Output output;
+    private final Checkpoints checkpoints;
+    private final Backfills backfills;
+    private final Visibility visibility = new Visibility();
+    private final Copier copier;
+    private final CapturedTables tables;
+    private final LiveChanges live;
+
+    private long heardThroughMicros;
+    private boolean atMarker;
+    private boolean chunkFailed;
+    private long roundEnded = System.nanoTime() - HEARTBEAT_NANOS;
+    private long inspected = roundEnded;
+    private long surveyed = roundEnded;
+    private long checkpointed = System.nanoTime();
+
+    Session(
+            SlotStream stream,
+            Rounds rounds,
+            ChangeJson json,
+            Output output,
+            Checkpoints checkpoints,
+            Backfills backfills) {
+        this.stream = stream;
+        this.rounds = rounds;
+        this.output = output;
+        this.checkpoints = checkpoints;
+        this.backfills = backfills;
+        start = checkpoints.saved();
+        heardThroughMicros = start.heardThroughMicros();
+        copier = new Copier(start, output, json, visibility);
+        tables = new CapturedTables(start, output, json, copier);
+        live = new LiveChanges(output, json, tables, copier);
+    }
+
+    /** Handles a message, or waits about a millisecond for one. */
+    void step(LongConsumer heldBytes) throws SQLException, InterruptedException {
+        Optional<PgOutput.Message> message = stream.poll();
+        if (message.isPresent()) {
+            handle(message.get());
+        }
+        checkpoints.collect();
+        if (checkpoints.saved().lsn() > start.lsn()) {
+            stream.confirm(checkpoints.saved().lsn());
+        }
+        rounds.throwIfFailed();
+        long now = System.nanoTime();
+        if (now - inspected >= HEARTBEAT_NANOS) {
+            inspected = now;
+            rounds.inspectSlot(start, stream.serverPid(), heldBytes);
+        }
+        if (rounds.isIdle() && now - roundEnded >= pauseNanos()) {
+            boolean survey = tables.takeSurveyWish() || now - surveyed >= SURVEY_NANOS;
+            rounds.start(new Round(UUID.randomUUID().toString(), survey, copier.openWindow(tables.captured())));
+        }
+    }
+
+    private long pauseNanos() {
+        if (!copier.hasWork()) {
+            return HEARTBEAT_NANOS;
+        }
+        return chunkFailed ? RETRY_NANOS : 0;
+    }
+
+    private void handle(PgOutput.Message message) throws SQLException, InterruptedException {
+        if (message instanceof PgOutput.RowChange change) {
+            live.onRow(change);
+        } else if (message instanceof PgOutput.Begin begin) {
+            output.begin(begin);
+            visibility.onSent(begin.xid());
+        } else if (message instanceof PgOutput.Commit commit) {
+            if (atMarker) {
+                atMarker = false;
+                onMarker(commit);
+            } else if (System.nanoTime() - checkpointed >= HEARTBEAT_NANOS) {
+                checkpoint(commit);
+            }
+        } else if (message instanceof PgOutput.Truncate truncate) {
+            live.onTruncate(truncate);
+        } else if (message instanceof PgOutput.Relation relation) {
+            tables.onDescribed(relation);
+        } else if (message instanceof PgOutput.Emitted emitted) {
+            atMarker |= rounds.awaits(emitted);
+        }
+    }
+
+    private void onMarker(PgOutput.Commit commit) throws SQLException, InterruptedException {
+        Round.Result result = rounds.finish();
+        chunkFailed = copier.hasWork() && result.chunk().isEmpty();
+        copier.closeWindow(result.chunk());
+        boolean redefined = false;
+        if (result.findings().isPresent()) {
+            redefined = tables.apply(result.findings().get());
+            surveyed = System.nanoTime();
+        } else if (result.outdated()) {
+            tables.wantSurvey();
+        }
+        List<Backfills.Request> requests = backfills.due(tables.captured());
+        requests.forEach(request -> copier.startCopy(request.table()));
+        visibility.onMarker(result.markerXid(), result.snapshot());
+        heardThroughMicros = commit.commitMicros();
+        checkpoint(commit);
+        // The definitions decide what becomes of the following changes, which must be the same after a crash.
+        if (redefined || !requests.isEmpty()) {
+            checkpoints.awaitAll();
+            requests.forEach(request -> request.accepted().complete(null));
+        }
+        roundEnded = System.nanoTime();
+    }
+
+    private void checkpoint(PgOutput.Commit commit) throws InterruptedException {
+        checkpointed = System.nanoTime();
+        checkpoints.save(new Checkpoint(
+                start.origin(),
+                start.generation(),
+                commit.endLsn(),
+                commit.commitMicros(),
+                heardThroughMicros,
+                tables.captured(),
+                tables.suspended(),
+                copier.copies(),
+                copier.rereads()));
+    }
+}

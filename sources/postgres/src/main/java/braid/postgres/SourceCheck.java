@@ -1,0 +1,104 @@
+package braid.postgres;
+
+import static braid.postgres.Database.quote;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds what keeps a database from being captured, and changes nothing. */
+public final class SourceCheck {
+    /** The first whose pgoutput passes messages on, which the markers are. */
+    private static final int OLDEST_VERSION = 14;
+
+    private static final String SERVER = """
+            SELECT current_setting('wal_level') AS wal_level,
+                   current_setting('server_encoding') AS encoding,
+                   pg_is_in_recovery() AS standby,
+                   current_setting('synchronous_standby_names') LIKE '%*%' AS any_standby,
+                   (SELECT rolreplication OR rolsuper FROM pg_roles WHERE rolname = current_user) AS replicates,
+                   has_database_privilege(current_database(), 'CREATE')
+                       OR EXISTS (SELECT FROM pg_publication WHERE pubname = ?) AS publishes,
+                   (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc
+                       WHERE proname = 'pg_logical_emit_message') AS marks,
+                   current_setting('max_replication_slots')::int
+                       > (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> ?) AS free_slot,
+                   current_setting('max_wal_senders')::int
+                       > (SELECT count(*) FROM pg_stat_replication WHERE application_name <> ?) AS free_sender""";
+
+    private final SourceConfig source;
+    private final List<String> problems = new ArrayList<>();
+
+    private SourceCheck(SourceConfig source) {
+        this.source = source;
+    }
+
+    /** Returns every problem, each with its remedy. Throws if it cannot log in. */
+    public static List<String> problems(SourceConfig source) throws SQLException {
+        try (Database database = Database.forQueries(source)) {
+            int version = database.connection().getMetaData().getDatabaseMajorVersion();
+            if (version < OLDEST_VERSION) {
+                return List.of("The server is PostgreSQL " + version + ". Upgrade it to 14 or later.");
+            }
+            SourceCheck check = new SourceCheck(source);
+            check.problems.addAll(database.row(SERVER, check::ofServer, source.slot(), source.slot(), source.slot()));
+            check.checkSlot(database);
+            check.checkTables(database);
+            return check.problems;
+        }
+    }
+
+    private List<String> ofServer(ResultSet server) throws SQLException {
+        String role = quote(source.url().user());
+        List<String> found = new ArrayList<>();
+        if (!server.getString("wal_level").equals("logical")) {
+            found.add("wal_level is " + server.getString("wal_level")
+                    + ". Run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL.");
+        }
+        if (server.getString("encoding").equals("SQL_ASCII")) {
+            found.add("The database's encoding is SQL_ASCII, which leaves open what its text means."
+                    + " Move it to a database in UTF8.");
+        }
+        if (server.getBoolean("standby")) {
+            found.add("The server is a standby. Give the address of the primary.");
+        }
+        if (server.getBoolean("any_standby")) {
+            found.add("synchronous_standby_names has a star, so commits could wait for the capture instead of a"
+                    + " standby. List the standbys by name.");
+        }
+        if (!server.getBoolean("replicates")) {
+            found.add("The role may not replicate. Run ALTER ROLE " + role + " REPLICATION.");
+        }
+        if (!server.getBoolean("publishes")) {
+            found.add("The role may not make a publication. Run GRANT CREATE ON DATABASE "
+                    + quote(source.url().database()) + " TO " + role + ".");
+        }
+        if (!server.getBoolean("marks")) {
+            found.add("The role may not write markers. Grant it EXECUTE on the functions pg_logical_emit_message.");
+        }
+        if (!server.getBoolean("free_slot")) {
+            found.add("No replication slot is free. Drop one, or raise max_replication_slots and restart PostgreSQL.");
+        }
+        if (!server.getBoolean("free_sender")) {
+            found.add("No WAL sender is free. Raise max_wal_senders, and restart PostgreSQL.");
+        }
+        return found;
+    }
+
+    private void checkSlot(Database database) throws SQLException {
+        Slot.find(database, source)
+                .filter(slot -> !slot.fits())
+                .ifPresent(slot -> problems.add("The slot " + source.slot()
+                        + " serves another database or plugin. Give the source another name."));
+    }
+
+    private void checkTables(Database database) throws SQLException {
+        Publication.find(database, source).flatMap(Publication::problem).ifPresent(problems::add);
+        List<TableSurvey.Finding> tables = new TableSurvey(database, source).all();
+        if (tables.isEmpty()) {
+            problems.add("No table matches " + String.join(" or ", source.tables()) + ". Correct the pattern.");
+        }
+        tables.forEach(table -> table.problem().ifPresent(problems::add));
+    }
+}

@@ -1,0 +1,139 @@
+package braid.postgres;
+
+import static braid.postgres.CapturedChange.Op.CREATE;
+import static braid.postgres.CapturedChange.Op.READ;
+import static braid.postgres.CapturedChange.Op.UPDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CopierTest extends SourceFixture {
+    private static final String ORDERS = "public.orders";
+
+    @Test
+    void anInterruptedCopyGoesOnAfterItsLastSavedChunk() throws Exception {
+        int rows = 5 * Chunk.MOST_ROWS;
+        sql("create table orders (shop text collate \"und-x-icu\", id int, primary key (shop, id));"
+                + "insert into orders select (array['a', 'B', 'é', '''', ''])[n % 5 + 1], n"
+                + " from generate_series(1, " + rows + ") n");
+        Capture.create(source, sink);
+        sink.watcher = change -> {
+            if (change.op() == READ && !sink.checkpoint().copies().get(ORDERS).after().isEmpty()) {
+                throw new IllegalStateException("stopped");
+            }
+        };
+        startCapture();
+        assertThat(ending()).hasMessage("stopped");
+        assertThat(sink.changes(ORDERS, READ)).hasSize(Chunk.MOST_ROWS);
+
+        sink.watcher = change -> {};
+        startCapture();
+
+        assertCopied(ORDERS);
+        assertThat(sink.changes(ORDERS, READ).size()).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"citext | (array['a', 'B'])[n % 2 + 1]::text", "pair | (n % 3, 'x')::pair", "char(4) | 'a'"})
+    void chunksFollowTheOrderOfTheKeysOwnType(String type, String value) throws Exception {
+        sql("create extension citext; create type pair as (a int, b text);"
+                + "create table orders (shop " + type + ", id int, primary key (shop, id));"
+                + "insert into orders select " + value + ", n from generate_series(1, 5000) n");
+
+        follow();
+
+        assertThat(sink.rows(ORDERS).size()).isEqualTo(5000);
+        assertThat(sink.changes(ORDERS, READ).size()).isEqualTo(5000);
+    }
+
+    @Test
+    void aWriteThatBeganBeforeItsTableWasPublishedIsNotMissed() throws Exception {
+        sql("create table orders (id int primary key)");
+        Capture.create(source, sink);
+        try (Connection early = postgres.connect();
+                Statement statement = early.createStatement()) {
+            statement.execute("begin; insert into orders values (1)");
+            startCapture();
+            hearSeveralRounds();
+            statement.execute("commit");
+        }
+
+        assertCopied(ORDERS);
+    }
+
+    @Test
+    void aCommitThatWaitsForAStandbyIsNotOverwrittenByTheRowBeforeIt() throws Exception {
+        sql("create table orders (id int primary key, n int, receipt text)");
+        sql("insert into orders values (1, 1, " + LARGE + ")");
+        follow();
+        postgres.execute("alter system set synchronous_standby_names = 'absent'");
+        postgres.query("select pg_reload_conf()");
+        postgres.execute("checkpoint"); // It is the checkpointer that takes that setting up.
+        FutureTask<Void> update = new FutureTask<>(() -> {
+            sql("update orders set n = 2");
+            return null;
+        });
+        new Thread(update).start();
+        await("the update", () -> !sink.changes(ORDERS, UPDATE).isEmpty());
+        assertThat(number("select n from orders")).isOne();
+
+        hearSeveralRounds();
+        stopCapture();
+        startCapture();
+        hearSeveralRounds();
+        postgres.query("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'");
+        update.get();
+
+        assertCopied(ORDERS);
+        assertThat(sink.changes(ORDERS, READ, UPDATE))
+                .extracting(change -> change.after().get("n").intValue())
+                .containsExactly(1, 2, 2);
+    }
+
+    @Test
+    void theCopyOfALockedTableDoesNotHoldLiveChangesUp() throws Exception {
+        sql("create table orders (id int primary key); create table stock (id int primary key)");
+        sql("insert into orders values (1); insert into stock values (1)");
+        follow();
+        try (Connection locker = postgres.connect();
+                Statement statement = locker.createStatement()) {
+            statement.execute("begin; lock table orders");
+            capture.backfill(ORDERS).get();
+            sql("insert into stock values (2)");
+            await("the live change", () -> !sink.changes("public.stock", CREATE).isEmpty());
+            assertThat(sink.checkpoint().copies()).containsOnlyKeys(ORDERS);
+        }
+
+        assertCopied(ORDERS);
+        assertThat(sink.changes(ORDERS, READ)).hasSize(2);
+        assertThatThrownBy(capture.backfill("public.odrers")::get).hasMessageContaining("does not capture a table");
+    }
+
+    @Test
+    void tooManyRowsToRereadAreCopiedInstead() throws Exception {
+        sql("create table orders (id int primary key, n int, receipt text);"
+                + "alter table orders alter receipt set storage external;"
+                + "insert into orders select n, 1, repeat('x', 2100) from generate_series(1, 10500) n");
+        follow();
+
+        sql("update orders set n = 2");
+
+        assertCopied(ORDERS);
+        assertThat(sink.changes(ORDERS, CapturedChange.Op.SWEEP)).hasSize(2);
+    }
+
+    private void hearSeveralRounds() throws Exception {
+        for (int round = 0; round < 4; round++) {
+            hearAll();
+        }
+    }
+}
