@@ -17,7 +17,7 @@ class LeftOutCatalogTest {
     private TestCluster cluster;
 
     @Test
-    void aSettingThatOnlyTheyHaveStopsThemThoughTheFirstSurvivorHadNoLog() {
+    void aSettingThatOnlyTheyHaveIsSavedThoughTheFirstSurvivorHadNoLog() {
         cluster = TestCluster.of(6);
         assertThat(cluster.copy(0).replicasOf(Catalog.SHARD)).containsExactlyInAnyOrder(0, 1, 2);
         cluster.runFor(2_000);
@@ -33,11 +33,11 @@ class LeftOutCatalogTest {
 
         start(0, 1, 2);
 
-        assertStoppedForTheCatalog();
+        assertTheSettingIsSavedOn(0, 1, 2);
     }
 
     @Test
-    void aSettingThatOnlyTheyHaveStopsThemThoughTheirOwnRecoveryHadTheSameSafePoint() {
+    void aSettingThatOnlyTheyHaveIsSavedThoughTheirOwnRecoveryHadTheSameSafePoint() {
         cluster = TestCluster.of(3);
         cluster.runFor(5_000);
         cluster.kill(0, 1, 2);
@@ -64,13 +64,14 @@ class LeftOutCatalogTest {
 
         start(2);
 
-        assertStoppedForTheCatalog();
+        assertTheSettingIsSavedOn(2);
     }
 
-    private void assertStoppedForTheCatalog() {
-        assertThat(cluster.refusals.values())
-                .isNotEmpty()
-                .allSatisfy(why -> assertThat(why).hasMessageContaining("the catalog"));
+    private void assertTheSettingIsSavedOn(int... nodes) {
+        ReturningNodes.await(cluster, nodes);
+        for (int node : nodes) {
+            assertThat(ReturningNodes.salvage(cluster, node).records()).containsExactly("setting retention = 30d");
+        }
     }
 
     private long firstSafePointOn(int node) {
