@@ -26,6 +26,7 @@ class LeftOutCatalogTest {
         cluster.kill(3, 4, 5);
         start(0, 1, 2);
         raiseRetention(0);
+        cluster.runFor(1_000); // The third replica gets the setting a little later.
         cluster.kill(0, 1, 2);
         start(3, 4);
         recover(3, admin -> ForcedRecovery.ofShard(admin, Catalog.SHARD));

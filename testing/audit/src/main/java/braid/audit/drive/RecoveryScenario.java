@@ -9,6 +9,7 @@ import braid.client.BraidClient;
 import braid.local.LocalCluster;
 import braid.protocol.AdminProtocol.ShardStatus;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 
 /**
@@ -55,6 +56,8 @@ record RecoveryScenario(Recorder recorder, LocalCluster cluster) {
                     String.valueOf(LeftOutNodes.bringBack(cluster, stale)));
             cluster.awaitReady();
             client.await(client.writer().put(TABLE, "together", ""));
+            // Until then, no Kafka consumer that the cluster does not know reads across the gap.
+            client.await(admin.doubtedGroups().thenCompose(none -> admin.acceptNewGroups(none, List.of())));
         }
         for (FrontendProbe probe : FrontendProbe.everywhereIn(cluster)) {
             expect(probe + " before the loss", "[alone, together]", probe.readAfter(kept, login));
