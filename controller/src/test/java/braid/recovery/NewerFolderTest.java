@@ -1,5 +1,7 @@
 package braid.recovery;
 
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -219,8 +221,10 @@ class NewerFolderTest {
         cluster.kill(1, 2);
         cluster.runFor(10_000);
         var again = cluster.connect(0).admin();
-        cluster.await(
-                ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> ForcedRecovery.ofAll(again)));
+        cluster.await(ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> {
+            assertThat(outdatedByThatRecord).matches(why -> Futures.isRefusal(why, ErrorCode.CONFLICT));
+            return ForcedRecovery.ofAll(again);
+        }));
         start(1, 2);
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);

@@ -1,5 +1,8 @@
 package braid.recovery;
 
+import braid.shard.DateProtocol.SpreadShifts;
+import braid.model.Dates;
+import braid.model.Stamps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -76,7 +79,11 @@ class ReturnAfterRecoveryTest {
         assertThat(cluster.copy(3).shards()).isZero();
         try (var operator = cluster.connect(3)) {
             cluster.await(ForcedRecovery.ofAll(operator.admin()));
+            // A shard's leader sends this if all clocks have gone back.
+            long dayAhead = Stamps.ofMillis(cluster.host(3).loop().wallMicros() / 1000 + 86_400_000);
+            var spread = cluster.node(3).context().leaders().call(new SpreadShifts(List.of(new Dates.Shift(dayAhead, 86_400_000))));
             cluster.refusal(operator.admin().createTable("orders", 48));
+            cluster.await(spread);
         }
         cluster.kill(3);
         start(0, 1, 2, 4);

@@ -1,5 +1,6 @@
 package braid.recovery;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -159,7 +160,7 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aCatalogThatMadeATableAfterItWasGivenUpIsSaved() {
+    void aCatalogThatMadeATableAfterItWasGivenUpIsSaved() throws IOException {
         begin(3);
         cluster.kill(1);
         cluster.runFor(11_000);
@@ -178,6 +179,9 @@ class TwoHistoriesTest {
 
         assertPayrollIsSavedOn(0, 2);
         assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("lost these tables: #2"));
+        cluster.kill(0);
+        var inReplicas = ReturningNodes.read(ReplicaChanges.allOn(cluster.host(0).disk()));
+        assertThat(inReplicas.keys().get("#2")).containsExactly("salary");
     }
 
     @Test

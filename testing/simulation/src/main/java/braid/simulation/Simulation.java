@@ -219,7 +219,6 @@ public final class Simulation {
         log.accept("waited for " + what);
     }
 
-    /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
     /** A storm is mostly over before a misdated change could be told from a shift that is still being made. */
     private void writeWhileClocksAreSetBack(Faults faults, Traffic traffic) {
         faults.heal();
@@ -230,6 +229,7 @@ public final class Simulation {
         remedy.run();
     }
 
+    /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
     private Plan randomPlan() {
         Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();

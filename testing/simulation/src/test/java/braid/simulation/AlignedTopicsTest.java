@@ -41,13 +41,16 @@ final class AlignedTopicsTest extends Story {
         List<Feed> topics = topicsOfThatSize();
 
         assertThat(topics).map(Feed::name).containsExactlyInAnyOrder("payments", "wide", "both");
-        assertThat(IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key/" + i)))
-                .allMatch(key -> topics.stream()
-                                .map(topic -> partitionOf(key, topic))
-                                .distinct()
-                                .count()
-                        == 1);
+        assertThat(placeKeysAlike(topics)).isTrue();
         assertThat(produceTo("by-prefix")).isEqualTo(Errors.INVALID_RECORD);
+    }
+
+    @ExpectedToFail
+    void aKeyHasTheSamePartitionInAllTopicsOfOneSizeThoughAnUnusualOneCameFirst() {
+        world.await(admin.createTable("by-prefix", 100, "/", 5));
+        world.await(admin.createTable("usual", 100, "", 5));
+
+        assertThat(placeKeysAlike(topicsOf(5))).as(ExpectedToFail.SYMPTOM).isTrue();
     }
 
     @Test
@@ -72,10 +75,19 @@ final class AlignedTopicsTest extends Story {
                 .isTrue();
     }
 
+    private static boolean placeKeysAlike(List<Feed> topics) {
+        return IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key/" + i))
+                .allMatch(key -> topics.stream().map(topic -> partitionOf(key, topic)).distinct().count() == 1);
+    }
+
     private List<Feed> topicsOfThatSize() {
+        return topicsOf(SIZE);
+    }
+
+    private List<Feed> topicsOf(int size) {
         var request = new MetadataRequestData().setTopics(null);
         return world.await(client.call(client.anyNode(), request, 9, MetadataResponseData.class)).topics().stream()
-                .filter(topic -> topic.partitions().size() == SIZE)
+                .filter(topic -> topic.partitions().size() == size)
                 .map(topic -> world.await(cluster.operator.describe(topic.name())))
                 .toList();
     }

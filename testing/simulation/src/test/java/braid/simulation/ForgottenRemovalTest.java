@@ -128,6 +128,31 @@ class ForgottenRemovalTest {
                 .hasSize(3);
     }
 
+    @ExpectedToFail
+    void aRemovedHostGetsNoCatalogWhileARestoreIsNotYetOnRecord() throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        start(3, LEAVER);
+        world.await(client.admin().remove(3));
+        IntStream.range(0, 3).forEach(node -> world.host("db" + node).kill());
+        Node leaver = start(4, LEAVER);
+
+        restore(backup, node -> "founder");
+
+        assertThat(leaver.context().catalog().members()).as(ExpectedToFail.SYMPTOM).isEmpty();
+    }
+
+    @ExpectedToFail
+    void aHostThatWasRemovedAfterTheBackupStaysRemoved() throws IOException {
+        start(3, LEAVER);
+        List<SimDisk.Image> backup = backUp();
+        world.await(client.admin().remove(3));
+        assertThat(members()).containsExactly(0, 1, 2);
+
+        restore(backup, node -> "founder");
+
+        assertThat(members()).as(ExpectedToFail.SYMPTOM).containsExactly(0, 1, 2);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aBackupIsRestoredOnHostsWithNewCertificates(int unchanged) throws IOException {
@@ -199,13 +224,13 @@ class ForgottenRemovalTest {
                 .toList();
     }
 
-    private void start(int node, String certificate) throws IOException {
+    private Node start(int node, String certificate) throws IOException {
         SimHost host = world.host("db" + node);
         String address = host.name() + ":1";
         certificates.put(node, certificate);
         host.onFailure(stop ->
                 assertThat(node).as("the node that stopped with %s", stop).isEqualTo(3));
-        Node.start(
+        Node started = Node.start(
                 host,
                 new NodeConfig(
                         node,
@@ -221,5 +246,6 @@ class ForgottenRemovalTest {
                         NodeConfig.Tuning.DEFAULT),
                 Security.of(Token.hashOf(TOKEN), "none").withCertificate(certificate));
         world.runFor(Duration.ofSeconds(5));
+        return started;
     }
 }

@@ -113,6 +113,21 @@ class GrowthTest extends Story {
         assertNothingIsLost(0);
     }
 
+    @ExpectedToFail
+    void aFolderFromWhenItsNodeWasAloneTakesNoWriteThoughItsSettingsAreRolledBackWithIt() {
+        beginAlone();
+        SimDisk.Image early = disk().copy();
+        grow();
+        cluster.nodes.forEach(node -> node.host.kill());
+
+        disk().restore(early);
+        restartWithFounders(1);
+        CompletableFuture<?> write = cluster.client(cluster.newHost("astray")).writer().put("orders", "astray", "value");
+        pass(20);
+
+        assertThat(write).as(ExpectedToFail.SYMPTOM).isNotCompleted();
+    }
+
     /** Its disk could as well be from before a growth that went on to its end. */
     @Test
     void aNodeThatRestartsBeforeTheSecondOneVotesWaitsForItAndNeedsNoRecovery() {

@@ -161,6 +161,21 @@ final class KafkaLossesTest extends Story {
         await(() -> hasRecords(fetch(consumer, node(0), 0).get(0)));
     }
 
+    @ExpectedToFail
+    void consumerOfALostGroupGetsNoNewerRecordThoughItWasPausedUntilNewGroupsWereAccepted() {
+        start(6, 2, 20, 1);
+        var copies = backUp();
+        var consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        assertThat(commitFromOutside(consumer, changes.name())).isEqualTo(Errors.NONE);
+        restore(copies, Duration.ZERO);
+        put();
+
+        world.await(cluster.operator.admin().acceptNewGroups());
+        pass(30);
+
+        assertThat(fetch(consumer, node(0), 0)).as(ExpectedToFail.SYMPTOM).noneMatch(KafkaLossesTest::hasRecords);
+    }
+
     /** No group knows the consumer. The partition in which it has read a lost record is the slower to answer. */
     @Test
     void errorOfOnePartitionComesBeforeTheNewerRecordsOfAnother() {

@@ -39,6 +39,16 @@ final class LeftOutNodesTest extends Story {
         assertThat(salvageOf(node(1))).containsExactly("lost", "lost");
     }
 
+    @ExpectedToFail
+    void aNodeRejoinsThoughItsDiskIsWhollyFull() {
+        node(1).host.disk().fill(0);
+
+        node(1).restart();
+        pass(60);
+
+        assertThat(cluster.votersOf(0)).as(ExpectedToFail.SYMPTOM).contains(node(1));
+    }
+
     @Test
     void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo() {
         cluster.nodes.forEach(SimNode::startIfDown);

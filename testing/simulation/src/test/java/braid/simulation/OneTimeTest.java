@@ -55,6 +55,9 @@ final class OneTimeTest extends Story {
         setAllClocks(0);
         pass(2);
         List<Instant> first = times();
+        Instant sent = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+        IntStream.range(0, SHARDS).forEach(shard -> writer.write(orders, keyIn(shard), "in the midst"));
+        world.runFor(100_000);
         assertThat(isShiftRecorded()).isFalse();
 
         leaderOf(Catalog.SHARD).host.crash();
@@ -62,7 +65,11 @@ final class OneTimeTest extends Story {
         setAllClocks(hoursAfterwards);
         pass(8);
 
-        assertThat(times()).isEqualTo(first);
+        Instant latestShown = sent.plus(Duration.ofHours(hoursAfterwards)).plusSeconds(9);
+        List<Instant> all = times();
+        assertThat(all).hasSize(first.size() + SHARDS).startsWith(first.toArray(Instant[]::new));
+        assertThat(all.subList(first.size(), all.size()))
+                .allSatisfy(time -> assertThat(time).isBetween(sent, latestShown));
         assertANewChangeIsDated(hoursAfterwards);
     }
 

@@ -107,6 +107,14 @@ final class PartitionersTest extends Story {
         assertThat(ailments()).contains(Ailment.PARTITIONER_UNKNOWN);
     }
 
+    @ExpectedToFail
+    void aSecondHashAmongATablesFirstKeysSplitsNoKey() {
+        assertThat(write(0, CONTESTED, JAVA)).containsOnly(NONE);
+        pass(1);
+
+        assertThat(write(1, CONTESTED, LIBRDKAFKA)).as(ExpectedToFail.SYMPTOM).containsOnly(INVALID_RECORD);
+    }
+
     @Test
     void aDeclaredPartitionerHoldsFromTheTablesFirstKeyUntilAnotherIsDeclared() {
         declare(Partitioner.CRC32);

@@ -175,6 +175,31 @@ final class ShardDatesTest extends Story {
                 .containsExactly(dated);
     }
 
+    /** Cut off from each other, the sets take leads that differ by 5 s. A read then raises the stamps of the one with the smaller. */
+    @ExpectedToFail
+    void aLeaderThatHasYetToHearOfAGreaterLeadDatesNoChangeAhead() {
+        start(6, 2, 20, 1);
+        List<SimNode> near = cluster.replicasOf(0);
+        List<SimNode> far = cluster.replicasOf(1);
+        near.forEach(one -> far.forEach(other -> network.cut(one.name(), other.name())));
+        setClocks(near, Duration.ofSeconds(65));
+        setClocks(far, Duration.ofSeconds(60));
+        pass(3);
+        List.of(0, 1).forEach(this::put);
+        setClocks(cluster.nodes, Duration.ZERO);
+        List.of(0, 1).forEach(this::put);
+        assertThat(leadOf(0) - leadOf(1)).isBetween(4_000L, 6_000L);
+        keepCatalogFrom(far, "ReadTimes");
+        network.heal();
+        put(0);
+        timesOf(ReadOptions.feed("changes"));
+
+        Instant dated = put(1);
+
+        network.intercept(null);
+        assertThat(dated).as(ExpectedToFail.SYMPTOM).isBefore(now().plusSeconds(1));
+    }
+
     private List<Instant> putDuringAndAfterALeap() {
         setClocks(cluster.nodes, Duration.ofMinutes(1));
         pass(2);

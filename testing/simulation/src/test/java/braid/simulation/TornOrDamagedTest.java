@@ -1,5 +1,6 @@
 package braid.simulation;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,14 +20,27 @@ final class TornOrDamagedTest extends Story {
     private static final String KEY = "Qz7#kW2$";
     private static final int TAIL_KIND = 4;
 
+    /** A node's mark of its journal's end, as it was synced before the write. */
+    private record Mark(SimNode node, Bytes content, long syncs) {}
+
     @Test
     void damageToAWriteFromHalfASecondBeforeAPowerCutIsNoticed() throws IOException {
-        assertThat(servesAfterLosingAWrite(500_000)).isFalse();
+        assertThat(servesAfterLosingAWrite(500_000, 1)).isFalse();
     }
 
     @Test
     void damageToTheLastWriteBeforeAPowerCutIsNoticed() throws IOException {
-        assertThat(servesAfterLosingAWrite(0)).isFalse();
+        assertThat(servesAfterLosingAWrite(0, 1)).isFalse();
+    }
+
+    @Test
+    void damageToBothCopiesOfAWriteFromHalfASecondBeforeAPowerCutIsNoticed() throws IOException {
+        assertThat(servesAfterLosingAWrite(500_000, 0, 1)).isFalse();
+    }
+
+    @ExpectedToFail
+    void damageToBothCopiesOfTheLastWriteBeforeAPowerCutIsNoticed() throws IOException {
+        assertThat(servesAfterLosingAWrite(0, 0, 1)).as(ExpectedToFail.SYMPTOM).isFalse();
     }
 
     @Test
@@ -49,30 +63,42 @@ final class TornOrDamagedTest extends Story {
         assertThat(readToEnd(reader()).changes).containsExactlyInAnyOrderElementsOf(saved);
     }
 
-    private boolean servesAfterLosingAWrite(long quietMicros) throws IOException {
+    /** Nodes 0 and 1 have the write. It is damaged on these, and the other's disk is emptied. */
+    private boolean servesAfterLosingAWrite(long quietMicros, int... damaged) throws IOException {
         start(new Plan(3, 1, Policy.DEFAULT, Tuning.DEFAULT), 1, 1);
         world.await(cluster.operator.writer().put("orders", "first", "v"));
         node(2).host.kill();
         pass(2);
-        SimDisk disk = node(1).host.disk();
-        byte[] syncedMark = contentOf(disk, "journal.end");
-        long syncs = disk.syncsOf("journal.end");
+        List<Mark> marks = new ArrayList<>();
+        for (int node : damaged) {
+            SimDisk disk = node(node).host.disk();
+            marks.add(new Mark(node(node), Bytes.of(contentOf(disk, "journal.end")), disk.syncsOf("journal.end")));
+        }
         world.await(cluster.operator.writer().put("orders", KEY, "v"));
         world.runFor(quietMicros);
 
         cluster.nodes.forEach(node -> node.host.crash());
-        node(0).host.disk().wipe();
-        node(1).host.restart();
-        if (disk.syncsOf("journal.end") == syncs) {
+        if (damaged.length == 1) {
+            node(1 - damaged[0]).host.disk().wipe();
+        }
+        for (Mark mark : marks) {
+            damageTheWrite(mark);
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        pass(10);
+        return cluster.leaderOf(0).isPresent();
+    }
+
+    private static void damageTheWrite(Mark before) throws IOException {
+        before.node.host.restart();
+        SimDisk disk = before.node.host.disk();
+        if (disk.syncsOf("journal.end") == before.syncs) {
             try (Disk.File mark = disk.open("journal.end")) {
-                mark.write(0, Bytes.of(syncedMark));
+                mark.write(0, before.content);
                 mark.sync();
             }
         }
         disk.flipBit("journal-0", new String(contentOf(disk, "journal-0"), ISO_8859_1).indexOf(KEY));
-        cluster.nodes.forEach(SimNode::restart);
-        pass(10);
-        return cluster.leaderOf(0).isPresent();
     }
 
     private static byte[] contentOf(SimDisk disk, String name) throws IOException {

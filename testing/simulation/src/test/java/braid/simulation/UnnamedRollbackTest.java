@@ -30,6 +30,18 @@ final class UnnamedRollbackTest extends Story {
         assertThat(SimHttp.errorIn(write(id, 5, 0))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
     }
 
+    @ExpectedToFail
+    void anHttpWriterThatKeepsItsFirstIdIsTold() {
+        start(3, 2, 20, 1);
+        String id = newWriter();
+        var snapshot = backUp();
+        assertThat(SimHttp.errorIn(write(id, 1, 1))).isNull();
+
+        rollBack(snapshot);
+
+        assertThat(SimHttp.errorIn(write(id, 2, 1))).as(SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
     @Test
     void anHttpWriterThatLostNothingGoesOn() {
         start(3, 2, 20, 1);
