@@ -1,7 +1,5 @@
 package braid.recovery;
 
-import braid.link.Futures;
-import braid.model.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -11,6 +9,8 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;

@@ -1,15 +1,15 @@
 package braid.recovery;
 
-import braid.shard.DateProtocol.SpreadShifts;
-import braid.model.Dates;
-import braid.model.Stamps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
+import braid.model.Dates;
+import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.shard.DateProtocol.SpreadShifts;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,7 +81,10 @@ class ReturnAfterRecoveryTest {
             cluster.await(ForcedRecovery.ofAll(operator.admin()));
             // A shard's leader sends this if all clocks have gone back.
             long dayAhead = Stamps.ofMillis(cluster.host(3).loop().wallMicros() / 1000 + 86_400_000);
-            var spread = cluster.node(3).context().leaders().call(new SpreadShifts(List.of(new Dates.Shift(dayAhead, 86_400_000))));
+            var spread = cluster.node(3)
+                    .context()
+                    .leaders()
+                    .call(new SpreadShifts(List.of(new Dates.Shift(dayAhead, 86_400_000))));
             cluster.refusal(operator.admin().createTable("orders", 48));
             cluster.await(spread);
         }

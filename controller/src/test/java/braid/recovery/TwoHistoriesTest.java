@@ -1,6 +1,5 @@
 package braid.recovery;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -13,6 +12,7 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -180,7 +180,8 @@ class TwoHistoriesTest {
         assertPayrollIsSavedOn(0, 2);
         assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("lost these tables: #2"));
         cluster.kill(0);
-        var inReplicas = ReturningNodes.read(ReplicaChanges.allOn(cluster.host(0).disk()));
+        var inReplicas =
+                ReturningNodes.read(ReplicaChanges.allOn(cluster.host(0).disk()));
         assertThat(inReplicas.keys().get("#2")).containsExactly("salary");
     }
 

@@ -76,8 +76,13 @@ final class AlignedTopicsTest extends Story {
     }
 
     private static boolean placeKeysAlike(List<Feed> topics) {
-        return IntStream.range(0, 200).mapToObj(i -> Bytes.utf8("key/" + i))
-                .allMatch(key -> topics.stream().map(topic -> partitionOf(key, topic)).distinct().count() == 1);
+        return IntStream.range(0, 200)
+                .mapToObj(i -> Bytes.utf8("key/" + i))
+                .allMatch(key -> topics.stream()
+                                .map(topic -> partitionOf(key, topic))
+                                .distinct()
+                                .count()
+                        == 1);
     }
 
     private List<Feed> topicsOfThatSize() {

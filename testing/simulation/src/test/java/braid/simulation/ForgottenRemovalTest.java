@@ -138,7 +138,9 @@ class ForgottenRemovalTest {
 
         restore(backup, node -> "founder");
 
-        assertThat(leaver.context().catalog().members()).as(ExpectedToFail.SYMPTOM).isEmpty();
+        assertThat(leaver.context().catalog().members())
+                .as(ExpectedToFail.SYMPTOM)
+                .isEmpty();
     }
 
     @ExpectedToFail

@@ -122,7 +122,8 @@ class GrowthTest extends Story {
 
         disk().restore(early);
         restartWithFounders(1);
-        CompletableFuture<?> write = cluster.client(cluster.newHost("astray")).writer().put("orders", "astray", "value");
+        CompletableFuture<?> write =
+                cluster.client(cluster.newHost("astray")).writer().put("orders", "astray", "value");
         pass(20);
 
         assertThat(write).as(ExpectedToFail.SYMPTOM).isNotCompleted();

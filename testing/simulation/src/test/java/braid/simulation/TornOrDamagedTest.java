@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import braid.simulation.check.Write;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
