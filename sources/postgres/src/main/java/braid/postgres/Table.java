@@ -22,6 +22,8 @@ public record Table(
         List<String> key) {
 
     /**
+     * One of a table's columns.
+     *
      * @param version changes when the column is altered in any way
      * @param filledIn whether it was added with a default that the existing rows took on
      */
