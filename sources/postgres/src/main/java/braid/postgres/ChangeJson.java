@@ -54,7 +54,10 @@ final class ChangeJson {
             writeRow("after", after, out);
             if (after != null && !after.isWhole()) {
                 List<String> names = after.layout().names();
-                writeNames("unchanged", after.absent().stream().mapToObj(names::get).toList(), out);
+                writeNames(
+                        "unchanged",
+                        after.absent().stream().mapToObj(names::get).toList(),
+                        out);
             }
         });
         return new CapturedChange(place.position, op, table.id(), key, value);

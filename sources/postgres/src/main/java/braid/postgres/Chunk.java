@@ -71,7 +71,8 @@ record Chunk(List<Row> rows, boolean last) {
     private static String sql(Request request) {
         Table table = request.table;
         String key = list(table.key());
-        String oneKey = table.key().stream().map(column -> "?::" + table.typeOf(column)).collect(joining(", ", "(", ")"));
+        String oneKey =
+                table.key().stream().map(column -> "?::" + table.typeOf(column)).collect(joining(", ", "(", ")"));
         String where = "";
         if (!request.isCopy()) {
             where = " WHERE (" + key + ") IN (" + String.join(", ", nCopies(request.keys.size(), oneKey)) + ")";

@@ -168,7 +168,8 @@ final class Copier {
 
     /** Returns the first entry, and moves it to the end. */
     private static <T> Map.Entry<String, T> rotate(Map<String, T> queue) {
-        Map.Entry<String, T> first = Map.Entry.copyOf(queue.entrySet().iterator().next());
+        Map.Entry<String, T> first =
+                Map.Entry.copyOf(queue.entrySet().iterator().next());
         queue.remove(first.getKey());
         queue.put(first.getKey(), first.getValue());
         return first;

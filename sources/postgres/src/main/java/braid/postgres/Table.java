@@ -27,7 +27,8 @@ public record Table(
      * @param version changes when the column is altered in any way
      * @param filledIn whether it was added with a default that the existing rows took on
      */
-    public record Column(int number, String name, long typeOid, String type, long collation, long version, boolean filledIn) {}
+    public record Column(
+            int number, String name, long typeOid, String type, long collation, long version, boolean filledIn) {}
 
     /** Returns whether rows may have changed since the earlier definition with no change in the slot to say so. */
     boolean needsCopyAfter(Table earlier) {

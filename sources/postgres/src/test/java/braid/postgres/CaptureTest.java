@@ -28,7 +28,9 @@ final class CaptureTest extends SourceFixture {
         await("the changes", () -> sink.unsaved().size() == 120);
         List<CapturedChange> first = sink.unsaved();
         long written = number("select pg_current_wal_lsn() - '0/0'");
-        await("a later status message", () -> number("select coalesce(write_lsn - '0/0', 0) from pg_stat_replication") > written);
+        await(
+                "a later status message",
+                () -> number("select coalesce(write_lsn - '0/0', 0) from pg_stat_replication") > written);
 
         assertThat(number(CONFIRMED)).isLessThanOrEqualTo(sink.checkpoint().lsn());
 

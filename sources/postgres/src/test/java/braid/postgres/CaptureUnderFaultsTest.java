@@ -70,10 +70,12 @@ final class CaptureUnderFaultsTest extends SourceFixture {
         switch (fault % 3) {
             case 0 -> {
                 sink.hold();
-                await("unsaved changes", () -> sink.unsaved().stream()
-                                .filter(change -> change.op() != READ)
-                                .count()
-                        > 20);
+                await(
+                        "unsaved changes",
+                        () -> sink.unsaved().stream()
+                                        .filter(change -> change.op() != READ)
+                                        .count()
+                                > 20);
                 stopCapture();
                 sink.crash(random);
                 startCapture();
@@ -85,7 +87,14 @@ final class CaptureUnderFaultsTest extends SourceFixture {
             default -> {
                 String column = "extra" + fault;
                 sql("alter table orders add " + column + " int default 7");
-                await("the new column", () -> sink.checkpoint().tables().get(ORDERS).layout().names().contains(column));
+                await(
+                        "the new column",
+                        () -> sink.checkpoint()
+                                .tables()
+                                .get(ORDERS)
+                                .layout()
+                                .names()
+                                .contains(column));
             }
         }
     }
@@ -133,8 +142,7 @@ final class CaptureUnderFaultsTest extends SourceFixture {
             case 0 -> "delete from orders where id = " + id;
             case 1 ->
                 "insert into orders values (" + id + ", nextval('versions'), repeat('y', 3000)) on conflict do nothing";
-            case 2 ->
-                "delete from orders where id = " + other + ";" + update + ", id = " + other + " where id = " + id;
+            case 2 -> "delete from orders where id = " + other + ";" + update + ", id = " + other + " where id = " + id;
             case 3 -> update + ", receipt = repeat(md5(random()::text), 100) where id = " + id;
             default -> update + " where id = " + id;
         };

@@ -102,6 +102,8 @@ final class ChangesTest extends SourceFixture {
 
         assertCopied(ORDERS);
         assertCopied("public.lines");
-        assertThat(sink.changes(ORDERS, SWEEP)).as("the copy's and the truncate's").hasSize(2);
+        assertThat(sink.changes(ORDERS, SWEEP))
+                .as("the copy's and the truncate's")
+                .hasSize(2);
     }
 }

@@ -24,7 +24,8 @@ final class CopierTest extends SourceFixture {
                 + " from generate_series(1, " + rows + ") n");
         Capture.create(source, sink);
         sink.watcher = change -> {
-            if (change.op() == READ && !sink.checkpoint().copies().get(ORDERS).after().isEmpty()) {
+            if (change.op() == READ
+                    && !sink.checkpoint().copies().get(ORDERS).after().isEmpty()) {
                 throw new IllegalStateException("stopped");
             }
         };

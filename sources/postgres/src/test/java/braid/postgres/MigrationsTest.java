@@ -27,9 +27,11 @@ final class MigrationsTest extends SourceFixture {
         sql("alter table orders add phone text; insert into orders values (3, 30, '555')");
         sql("alter table orders drop n; insert into orders values (4, '556')");
 
-        await("the new columns", () -> sink.changes(ORDERS, DEFINE).stream()
-                .anyMatch(change ->
-                        change.value().get("columns").equals(json("{\"id\":\"integer\",\"phone\":\"text\"}"))));
+        await(
+                "the new columns",
+                () -> sink.changes(ORDERS, DEFINE).stream()
+                        .anyMatch(change ->
+                                change.value().get("columns").equals(json("{\"id\":\"integer\",\"phone\":\"text\"}"))));
         catchUp();
         assertThat(sink.changes(ORDERS, CREATE))
                 .extracting(MemorySink.Saved::after)

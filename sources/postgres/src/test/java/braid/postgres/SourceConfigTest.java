@@ -60,8 +60,10 @@ final class SourceConfigTest {
     void onlyAStarIsSpecialInATablePattern() {
         SourceConfig source = new SourceConfig("shop", URL, new Password.None(), List.of("shop.*", "public.a(b"));
 
-        assertThat(List.of("shop.orders", "public.a(b")).allMatch(source.tablePattern().asMatchPredicate());
-        assertThat(List.of("shops.orders", "public.a(bc")).noneMatch(source.tablePattern().asMatchPredicate());
+        assertThat(List.of("shop.orders", "public.a(b"))
+                .allMatch(source.tablePattern().asMatchPredicate());
+        assertThat(List.of("shops.orders", "public.a(bc"))
+                .noneMatch(source.tablePattern().asMatchPredicate());
     }
 
     @Test

@@ -104,8 +104,10 @@ abstract class SourceFixture {
     }
 
     void awaitIdleSlot() throws Exception {
-        await("an idle slot", () -> postgres.query("select 1 from pg_replication_slots where active")
-                .isEmpty());
+        await(
+                "an idle slot",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
     }
 
     /** Waits until the sink has every commit so far. */

@@ -79,8 +79,8 @@ final class TypesTest extends SourceFixture {
     private List<List<Value>> insert(List<Type> types) throws Exception {
         List<List<Value>> rows = new ArrayList<>();
         try (Connection connection = postgres.connect();
-                PreparedStatement insert =
-                        connection.prepareStatement("insert into things values (?" + ", ?".repeat(types.size()) + ")")) {
+                PreparedStatement insert = connection.prepareStatement(
+                        "insert into things values (?" + ", ?".repeat(types.size()) + ")")) {
             for (int id = 0; id < ROWS; id++) {
                 List<Value> row = types.stream().map(this::valueOrNull).toList();
                 insert.setInt(1, id);
@@ -177,7 +177,8 @@ final class TypesTest extends SourceFixture {
 
     private Value timestamp() {
         LocalDateTime time = time();
-        return new Value(time.toString(), node -> LocalDateTime.parse(node.asText()).equals(time));
+        return new Value(
+                time.toString(), node -> LocalDateTime.parse(node.asText()).equals(time));
     }
 
     private Value instant() {

@@ -3,10 +3,10 @@ package braid.kafka.peers;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.testing.postgres.Postgres;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.Reader;
+import braid.testing.postgres.Postgres;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
