@@ -16,6 +16,8 @@ public final class Capture {
     private static final long RECONNECT_MS = 500;
 
     /**
+     * How the connection to the database is doing.
+     *
      * @param failure why it is not connected, if it is not
      * @param heldWalBytes how much log the server keeps for the slot, as last seen
      */

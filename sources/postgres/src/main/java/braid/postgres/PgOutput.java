@@ -21,7 +21,7 @@ final class PgOutput {
 
     sealed interface Message {}
 
-    /** @param xid the lower 32 bits of the transaction's number */
+    /** The start of a transaction, with the lower 32 bits of its number. */
     record Begin(long commitLsn, long commitMicros, int xid) implements Message {}
 
     record Commit(long endLsn, long commitMicros) implements Message {}

@@ -12,6 +12,8 @@ import java.util.Optional;
  */
 record Round(String marker, boolean survey, Optional<Chunk.Request> request) {
     /**
+     * What a round has found.
+     *
      * @param chunk empty if none was asked for, or it could not be read yet
      * @param outdated whether that was because its table has been altered
      */

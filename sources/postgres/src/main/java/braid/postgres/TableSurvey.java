@@ -48,6 +48,8 @@ final class TableSurvey {
             WHERE c.relkind = 'r' AND n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'""";
 
     /**
+     * One selected table.
+     *
      * @param problem why the table cannot be captured, with the remedy
      * @param mustLeave whether the publication makes the table's updates fail, and this role can take it out
      */
