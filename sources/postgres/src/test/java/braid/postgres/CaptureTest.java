@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,18 +22,14 @@ final class CaptureTest extends SourceFixture {
     }
 
     @Test
-    void whatWasNotSavedIsNotConfirmedAndComesAgainWithTheSamePositions() throws Exception {
-        sink.hold();
+    void whatWasNotSavedComesAgainWithTheSamePositions() throws Exception {
+        stopCapture();
         sql("insert into orders select generate_series(1, 100); update orders set id = -id where id < 10");
         sql("truncate orders; insert into orders values (1)");
+        sink.hold();
+        startCapture();
         await("the changes", () -> sink.unsaved().size() == 120);
         List<CapturedChange> first = sink.unsaved();
-        long written = number("select pg_current_wal_lsn() - '0/0'");
-        await(
-                "a later status message",
-                () -> number("select coalesce(write_lsn - '0/0', 0) from pg_stat_replication") > written);
-
-        assertThat(number(CONFIRMED)).isLessThanOrEqualTo(sink.checkpoint().lsn());
 
         stopCapture();
         sink.crash(new Random(1));
@@ -44,11 +41,27 @@ final class CaptureTest extends SourceFixture {
     }
 
     @Test
-    void theSlotMovesOnWhileOnlyAnotherDatabaseWrites() throws Exception {
-        postgres.execute("create database other");
-        long written = number("select pg_current_wal_lsn() - '0/0'");
+    void theSlotIsNotConfirmedPastACheckpointThatIsStillBeingSaved() throws Exception {
+        sink.hold();
 
-        await("the slot's move", () -> number(CONFIRMED) > written);
+        await("several unsaved checkpoints", () -> sink.heldCheckpoints() >= 4);
+
+        assertThat(number(CONFIRMED)).isLessThanOrEqualTo(sink.checkpoint().lsn());
+    }
+
+    @Test
+    void theSlotFollowsTheCheckpointsWhileOnlyOtherTablesAreWritten() throws Exception {
+        postgres.execute("create schema other; create table other.visits (n int)");
+
+        for (int move = 0; move < 4; move++) {
+            long written = number("select pg_current_wal_lsn() - '0/0'");
+            await("the slot's move", () -> {
+                postgres.execute("insert into other.visits values (1)");
+                long confirmed = number(CONFIRMED);
+                assertThat(confirmed).isLessThanOrEqualTo(sink.checkpoint().lsn());
+                return confirmed > written;
+            });
+        }
         assertThat(capture.status().heldWalBytes()).isPositive();
     }
 
@@ -71,11 +84,19 @@ final class CaptureTest extends SourceFixture {
 
     @Test
     void aConnectionThatEndsInTheMidstOfATransactionRepeatsNothing() throws Exception {
-        sink.hold();
-        sql("insert into orders select generate_series(1, 100000)");
-        await("the first changes", () -> !sink.unsaved().isEmpty());
-        postgres.query("select pg_terminate_backend(active_pid) from pg_replication_slots");
-        sink.release();
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> cut = new CompletableFuture<>();
+        sink.watcher = change -> {
+            begun.complete(null);
+            cut.join();
+        };
+        sql("insert into orders select generate_series(1, 150000)"); // More than the sockets can hold.
+        try {
+            await("the first change", begun::isDone);
+            postgres.query("select pg_terminate_backend(active_pid) from pg_replication_slots");
+        } finally {
+            cut.complete(null);
+        }
 
         assertCopied(ORDERS);
         assertThat(sink.repeats()).isZero();

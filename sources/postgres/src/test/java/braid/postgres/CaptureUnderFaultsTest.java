@@ -70,12 +70,7 @@ final class CaptureUnderFaultsTest extends SourceFixture {
         switch (fault % 3) {
             case 0 -> {
                 sink.hold();
-                await(
-                        "unsaved changes",
-                        () -> sink.unsaved().stream()
-                                        .filter(change -> change.op() != READ)
-                                        .count()
-                                > 20);
+                await("unsaved changes", this::holdsLiveChanges);
                 stopCapture();
                 sink.crash(random);
                 startCapture();
@@ -97,6 +92,18 @@ final class CaptureUnderFaultsTest extends SourceFixture {
                                 .contains(column));
             }
         }
+    }
+
+    /** A capture waits once many of its checkpoints are unsaved, so a hold that has caught too little starts anew. */
+    private boolean holdsLiveChanges() {
+        if (sink.unsaved().stream().filter(change -> change.op() != READ).count() > 20) {
+            return true;
+        }
+        if (sink.heldCheckpoints() > 8) {
+            sink.release();
+        }
+        sink.hold();
+        return false;
     }
 
     private void assertNoOlderRowFollowsANewerOne() {

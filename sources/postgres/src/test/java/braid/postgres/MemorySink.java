@@ -104,6 +104,10 @@ final class MemorySink implements ChangeSink {
         return checkpoint;
     }
 
+    synchronized int heldCheckpoints() {
+        return held.size();
+    }
+
     synchronized List<CapturedChange> unsaved() {
         return List.copyOf(unsaved);
     }

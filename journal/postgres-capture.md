@@ -1,0 +1,136 @@
+# Capturing PostgreSQL
+
+## The problem
+
+Braid exists to follow a database, and could not read one. A trial as a new user needed Kafka Connect, Debezium, 140 lines of superuser SQL and a long script.
+The capture could not fail over, a new column stopped it, a new snapshot lost deletes, and a change took 523 ms at the median to arrive.
+
+## What is built, and what is not
+
+`sources/postgres` is the database's side. **No command uses it yet, and it writes to no Braid table.** Its tests use a sink in memory that acts like a partitioned log.
+
+| Built | Where |
+| --- | --- |
+| The check of settings, rights and tables, with remedies; passwords from a file or the environment | `SourceCheck`, `TableSurvey`, `Password`, `DatabaseUrl` |
+| pgoutput to JSON | `PgOutput`, `LiveChanges`, `ChangeJson`, `ValueFormat` |
+| The loop: checkpoints, confirmation, heartbeats, reconnects | `Capture`, `Session`, `SlotStream`, `ChangeSink` |
+| The first copy, backfills, and rereads of rows with an unchanged large value | `Copier`, `Window`, `Visibility`, `Round` |
+| New, altered, renamed, dropped and keyless tables | `CapturedTables`, `Table` |
+| Noticing a lost slot, an altered publication, and a promoted or restored server; the repair | `History`, `Capture.repair` |
+
+Not built: the named writer in the core, a sink on it, `braid source` and its HTTP calls, placement and failover, status, metrics, the limit on a row's size, the user docs, and the benchmark beside Debezium.
+The last two sections are their design.
+
+## Decisions
+
+### Positions, and what is repeated after a crash
+
+A position is (generation, LSN of the commit, index in the transaction). Each row message takes two indexes, for a delete and a put, whether or not it is passed on, so positions depend on the log alone.
+A change's own LSN would not do: it does not rise across transactions, and one record can hold many inserts. A counter of changes would shift whenever a chunk of a copy came out differently.
+
+Whatever comes from a query can differ the next time. It takes its position from a *marker*, a `pg_logical_emit_message` that the capture writes after the query and heeds only once.
+That needs PostgreSQL 14, and no table or trigger. The same marker is the heartbeat, twice a second, and its commit time is the time up to which all commits have been heard.
+
+So a live change is saved once. The rows of a chunk whose checkpoint was not saved are read again, and are saved again as newer reads.
+Writing each chunk into the marker would make those exact too, but would send the whole copy through the database's log; it was not built.
+
+### A copied row is never older than a live one
+
+A chunk is read beside the stream, and sent at its marker, without the keys that changed meanwhile. Two watermarks around the query, the usual method, are not enough:
+
+- The slot sends a commit before other sessions see it, for as long as it waits for a synchronous standby. So a chunk counts only if its snapshot sees every transaction sent so far.
+- A transaction that wrote to a table before it was published is in neither the slot nor an early chunk. So a copy waits until all transactions from before its start have ended, and so does each new connection.
+  The price is that a long writing transaction anywhere in the server delays copies. Live changes go on.
+
+An exported snapshot was rejected because it dies with its connection, and holds back vacuum for the whole copy.
+
+A wrong guess: a bare `search_path` of `pg_catalog` seemed the safe choice. With a `citext` key, `ORDER BY` then used the type's order and `>` that of text, and **2,500 of 5,000 rows were skipped**.
+A chunk's transaction now adds the schemas of its index's operators.
+
+### Unchanged large values
+
+| Option | Verdict |
+| --- | --- |
+| Demand `REPLICA IDENTITY FULL` | Multiplies the log, and a new table would still need a fallback. It is used where it is set. |
+| Look the value up, and put it in the change | The value may be from a later commit. |
+| Name the column in `unchanged` | Honest, but a table of latest values would lose it, and so would a changed key. |
+| Name it, and then reread the row like a chunk | Chosen. |
+
+Updates during a reread are laid over the row that was read, so a busy row gets its turn. Waiting keys are in the checkpoint. Beyond 10,000 in a table, the table is copied instead.
+
+### One remedy for everything that the slot cannot say
+
+A *sweep* says that every row of a table whose latest change is before some position is gone. A TRUNCATE is a sweep at its own position. Every copy ends with a sweep at the position where it began, which removes the rows whose deletes were missed.
+A copy thus mends a lost slot, a new key, a renamed column, a changed type, a column added with a default, and a table that left the publication for a while. A column that is dropped, or added without a value, needs none.
+
+The catalog is surveyed every 3 s, and sooner when the stream shows other columns. Changes of a new table before it is found arrive as its copy. Only a superuser could publish it sooner.
+A table without a key is never published, since PostgreSQL would then refuse its updates. It fails the check of a new source, and is *suspended* aloud in a running one.
+
+### Noticing a restore
+
+The system id and the timeline show another server and a promotion. A slot ahead of the checkpoint shows one that was made anew, or a restore of the sink.
+Files put back from a disk snapshot show neither, once their log has grown past the checkpoint. So the stream starts where the slot is, and must pass the checkpoint's own commit, with the same end and time.
+
+### JSON
+
+`bigint` and `numeric` are strings, unlike Debezium's, because JavaScript and others round large numbers silently. `json` is a string, which keeps its digits and tells its null from NULL. Bytes are Base64, and times are ISO 8601 in UTC.
+
+### Traps in pgjdbc 42.7.13
+
+- By default it confirms positions from keepalives by itself, which puts the slot ahead of the checkpoint.
+- It sets the socket's timeout to the status interval and swallows timeouts, with no regard to being in the midst of a message.
+- A blocking read hides keepalives and answers one only after the next message. So the loop polls, with a read that waits 1 ms. An idle capture's thread used 4% of a core.
+
+## Checks and figures
+
+Each of these rules was taken out in turn, and a test failed: the barrier, the check of sent transactions, dropping changed keys from a chunk, laying updates over it, comparing the checkpoint's commit, and turning the driver's own confirmation off.
+The last survived at first, and got a test of its own. The tests run on PostgreSQL 15. Run once on 18 they all passed, and on 14 all but one, which needs a collation that this build lacked.
+
+These are rough figures, from a crowded machine, into a sink that only counts. They include nothing of Braid.
+
+| Rows of three small columns | Result |
+| --- | --- |
+| The first copy of 500,000 | 77,000 a second, one run |
+| One update of them all, from its commit | 165,000, 247,000 and 225,000 a second |
+| Commit to sink, for 2,000 single updates 1 ms apart | p50 0.4 to 1.0 ms, p99 6.6 to 7.1 ms, three runs |
+
+## Limits that stand
+
+- Each partition of a partitioned table is captured under its own name. `publish_via_partition_root` would hide truncated, attached and dropped partitions. The sink should route them to one table.
+- Generated columns are left out. Renaming an enum's label, or altering a composite type, changes values unnoticed, and needs a backfill.
+- A disk snapshot from after the last saved checkpoint, but before the last saved change, is not noticed. That gap is about half a second. To close it, have the sink return its highest position, and demand that commit too.
+- Every promotion needs a repair, even with the synchronized slots of PostgreSQL 17.
+- After a published table loses its key, PostgreSQL refuses its updates until the next survey takes it out of the publication.
+- A survey reads the whole catalog, and a checkpoint names every table. Neither was tried with thousands of tables. A sink should store `tables` only when that object changes.
+- A silent network is noticed by timeouts of 60 s. No test cuts the network or uses TLS yet.
+
+## What the sink needs from the core
+
+```java
+NamedWriter writer = client.namedWriter("source/shop");    // Takes the next epoch, and fences the older ones.
+Optional<Bytes> state = writer.state();                    // ChangeSink.load
+writer.put(table, key, value, position);                   // ChangeSink.accept; blocks when its buffer is full
+writer.delete(table, key, value, position);
+CompletableFuture<Void> saved = writer.checkpoint(bytes);  // ChangeSink.save; after all earlier writes
+```
+
+- A position needs 18 bytes, compared as unsigned bytes. One `long` cannot hold an LSN and an index. Positions have gaps.
+- A shard keeps an epoch and a highest position for each name. It refuses an older epoch, and drops a position at or below the highest. It must never save a position after losing an earlier one of the same epoch.
+  The highest position must move with a partition, outlast retention, and carry over from one epoch to the next.
+- `state()` must not return before the older epochs can no longer save a checkpoint. A shard that has not heard of the new epoch may still take an old writer's change; its position is lower or equal, so that is harmless.
+- The state is small, but for the definitions and up to 10,000 keys a table. Keep those as rows of a system table.
+- Save the news of a table (`define`, `suspend`, `drop`) in one step with its checkpoint. Otherwise a crash in between can leave a notice that the next capture does not know of.
+- After a restore or forced recovery of Braid, the checkpoint may be newer than some shard's data. Treat every such loss as a lost history, and take the next generation from the epoch, so that it never goes back.
+
+## The design of the rest
+
+- **Tables.** Each source table maps to a Braid table that keeps its latest values and hashes its keys over many partitions. Several sources can share one, since each has its own name and positions.
+- **Sweeps become deletes.** A reader of one stream cannot order a sweep against other partitions. So the sink waits until everything before the sweep is saved, scans the table's latest values for this source's older positions,
+  and writes a delete for each. They all get the sweep's position with a suffix, in the order of their keys, so a repeat after a crash skips nothing. That needs a few more bytes of position. News of tables goes to a table of its own.
+- **Large rows.** The sink throws on a row beyond the limit, which stops the source with nothing confirmed. The ways on are a higher limit, or leaving the table out.
+- **Placement.** The catalog holds each source's `SourceConfig`, which has no secret, and its node. The controller gives it to a live node that passes `SourceCheck`, and moves it when that node fails.
+  Epochs make a wrong guess harmless. A paused node keeps the slot for up to 60 s, so its successor should end that process with `pg_terminate_backend`, which a role may do to its own sessions.
+- **Commands.** `add` is `Capture.create`, `drop` is `Capture.drop`, and `backfill` is `Capture.backfill`. `pause` interrupts the thread. `HISTORY_LOST` shows in status, and `braid source repair` calls `Capture.repair`.
+  Only an admin may add one, since a source names a file or variable of the node, and a host to send it to.
+- **Status.** The age of `heardThroughMicros`, `Capture.status()`, and the checkpoint's suspensions and copies feed status, the doctor, metrics and an alert.
+  A reader has all commits up to that time once it has read past the stamp at which the checkpoint was saved.
