@@ -25,7 +25,7 @@ In the case, `tail` told of it 3 times of 3, and was silent in the control.
 
 **Groups.** At first only the worker or request that made a group was told, since the notice came from its own search for the start. A seek, and all later workers, heard nothing.
 The coordinator now gives it from the group's record, with a seek, a join and each HTTP read, for as long as a stream's checkpoint is still reading from the earliest. Telling for ever would alarm each restart.
-That adds a field to four messages. `UnevenTrimsTest.soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp` fails when `GroupRecord.trimmedBySizeMillis` gives 0.
+That adds a field to four messages. `UnevenTrimsTest.groupThatIsSoughtToTheEarliestIsToldOfAFloodUntilItHasCaughtUp` fails when `GroupRecord.trimmedBySizeMillis` gives 0.
 
 **Kafka's consumers.** A tester (tclients/01) got 20 of 220 records and no error, where all removed ones came before the kept ones: only kept records behind a removed one caused a refusal.
 For one session the manual's "are refused" was cut to "differ". It is back. Each shard now says whether size took a change of the partition within retention, and the earliest offset is then 0, which has expired.

@@ -186,20 +186,20 @@ record GroupRecord(
         return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed);
     }
 
-    /** Returns {@link Located#trimmedBySize} of the group's start, for as long as any stream is reading from the earliest. */
-    long trimmedBySize() {
-        return start.trimmedBySize() != Stamps.NONE
+    /** Returns {@link Located#trimmedThrough} of the group's start, for as long as any stream is reading from the earliest. */
+    long trimmedThrough() {
+        return start.trimmedThrough() != Stamps.NONE
                         && (seats.isEmpty() || seats.stream().anyMatch(seat -> seat.earliestAt != Stamps.NONE))
-                ? start.trimmedBySize()
+                ? start.trimmedThrough()
                 : Stamps.NONE;
     }
 
-    long trimmedBySizeMillis(Dates dates) {
-        long stamp = trimmedBySize();
+    long trimmedThroughMillis(Dates dates) {
+        long stamp = trimmedThrough();
         return stamp == Stamps.NONE ? 0 : dates.millisOf(stamp);
     }
 
-    GroupRecord withTrimmedBySize(long stamp) {
+    GroupRecord withTrimmedThrough(long stamp) {
         Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
         return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
     }

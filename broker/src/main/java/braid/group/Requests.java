@@ -219,7 +219,7 @@ final class Requests {
                             IntStream.range(0, group.seats().size())
                                     .mapToObj(group::checkpoint)
                                     .toList(),
-                            group.trimmedBySizeMillis(context.catalog().dates()));
+                            group.trimmedThroughMillis(context.catalog().dates()));
                 });
     }
 

@@ -64,7 +64,7 @@ final class Seek {
             requireKeysInOrder(
                     seats, seek.cursors().stream().map(Cursor::stream).toList(), feed, catalog.dates());
         }
-        return moved.withTrimmedBySize(Math.max(moved.trimmedBySize(), seek.trimmedBySize()))
+        return moved.withTrimmedThrough(Math.max(moved.trimmedThrough(), seek.trimmedThrough()))
                 .withSeats(seats);
     }
 

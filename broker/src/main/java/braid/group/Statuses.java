@@ -73,7 +73,7 @@ final class Statuses {
                     lag));
         }
         return new GroupStatus(
-                group.summary(name).withStopped(stopped).withTrimmedBySize(group.trimmedBySizeMillis(catalog.dates())),
+                group.summary(name).withStopped(stopped).withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
                 streams);
     }
 

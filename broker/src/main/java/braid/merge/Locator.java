@@ -2,6 +2,7 @@ package braid.merge;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -23,7 +24,7 @@ import braid.shard.Fences;
 import braid.shard.ShardDates;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FindEnd;
-import braid.shard.ShardProtocol.FindSizeTrim;
+import braid.shard.ShardProtocol.FindTrim;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
@@ -33,6 +34,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -66,7 +68,7 @@ public final class Locator {
                     return locateIn(feed, request);
                 })
                 .thenApply(found -> new Located(
-                        found.stamp(), recoveries, found.earliestAt(), found.leaderEpochs(), found.trimmedBySize()));
+                        found.stamp(), recoveries, found.earliestAt(), found.leaderEpochs(), found.trimmedThrough()));
     }
 
     private CompletableFuture<Located> locateIn(@Nullable Feed feed, Locate request) {
@@ -165,28 +167,39 @@ public final class Locator {
      */
     private CompletableFuture<Located> earliest(Feed feed, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
-        return highest(shards, FixStart::new)
-                .thenCompose(stamp -> stamp == Stamps.NONE
-                        ? completedFuture(new Located(start, 0))
-                        : closePast(stamp, feed, views, shards)
-                                .thenCompose(epochs -> findSizeTrim(stamp, feed, views, shards))
-                                .thenApply(trimmed -> new Located(start, 0, stamp, List.of(), trimmed)));
+        return highest(shards, FixStart::new).thenCompose(stamp -> {
+            CompletableFuture<Long> trimmed = stamp == Stamps.NONE
+                    ? completedFuture(Stamps.NONE)
+                    : closePast(stamp, feed, views, shards).thenCompose(epochs -> findTrim(stamp, feed, views, shards));
+            return trimmed.thenApply(
+                    last -> new Located(start, 0, stamp, List.of(), Math.max(last, lastInDroppedLayouts(feed, views))));
+        });
     }
 
-    /** For several streams it takes all of the feed that is in their shards, so that its work does not grow with their number. */
-    private CompletableFuture<Long> findSizeTrim(long earliestAt, Feed feed, List<View> views, BitSet shards) {
-        int stream = views.size() == 1 ? views.get(0).stream() : View.WHOLE_FEED;
-        List<Layout> layouts = stream >= 0 && views.get(0).followsLayouts()
-                ? feed.keptLayouts()
-                : feed.layouts().subList(0, 1);
-        var byLayout = layouts.stream()
-                .map(layout -> feed.partitionsOf(stream, layout))
-                .distinct()
-                .toList();
-        IntFunction<PartitionSet> partitionsIn = shard -> PartitionSet.union(byLayout.stream()
-                .map(byShard -> byShard.getOrDefault(shard, PartitionSet.NONE))
-                .toList());
-        return highest(shards, shard -> new FindSizeTrim(shard, partitionsIn.apply(shard), earliestAt));
+    /** Returns the stamp up to which a start at the earliest lacks changes of the views' partitions, or 0. */
+    private CompletableFuture<Long> findTrim(long earliestAt, Feed feed, List<View> views, BitSet shards) {
+        Map<Integer, List<PartitionSet>> byShard = new HashMap<>();
+        for (View view : views) {
+            for (Layout layout :
+                    view.followsLayouts() ? feed.keptLayouts() : feed.layouts().subList(0, 1)) {
+                feed.partitionsOf(view.stream(), layout)
+                        .forEach((shard, set) -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
+                                .add(set));
+            }
+        }
+        return highest(
+                shards,
+                shard -> new FindTrim(shard, PartitionSet.union(byShard.getOrDefault(shard, List.of())), earliestAt));
+    }
+
+    /** A stream may have lost changes in partitions that it gave away before the oldest layout that is kept. */
+    private static long lastInDroppedLayouts(Feed feed, List<View> views) {
+        Set<Integer> streams =
+                views.stream().filter(View::followsLayouts).map(View::stream).collect(toSet());
+        return feed.horizons().stream()
+                .filter(horizon -> streams.contains(horizon.stream()))
+                .mapToLong(horizon -> horizon.start().stamp())
+                .reduce(Stamps.NONE, Math::max);
     }
 
     /**

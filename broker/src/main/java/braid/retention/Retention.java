@@ -14,7 +14,7 @@ import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.FindSizeTrim;
+import braid.shard.ShardProtocol.FindTrim;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
@@ -237,13 +237,10 @@ public final class Retention {
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
-    public CompletableFuture<Stamped> findSizeTrim(Shard shard, FindSizeTrim request) {
-        long start = shard.marks().startAt(request.earliestAt());
-        long lapsed = ledgerOf(shard).lapsedThrough(shard);
-        return start <= lapsed || !mayBeTrimmedBySize(start)
-                ? CompletableFuture.completedFuture(new Stamped(Stamps.NONE))
-                : earliest(shard, request.partitions(), start)
-                        .thenApply(last -> new Stamped(last > lapsed ? last : Stamps.NONE));
+    /** Tells what a start at the earliest lacks, whatever has removed it. What the start passes over counts as removed. */
+    public CompletableFuture<Stamped> findTrim(Shard shard, FindTrim request) {
+        return earliest(shard, request.partitions(), shard.marks().startAt(request.earliestAt()))
+                .thenApply(Stamped::new);
     }
 
     /** A trim by age can be ahead of its record, as on full disks. So where a limit may only have been lifted, the date must agree. */

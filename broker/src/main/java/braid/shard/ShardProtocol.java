@@ -184,12 +184,12 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     public record FixStart(int shard) implements ToShard<Stamped> {}
 
     /**
-     * Asks up to which stamp a start at the earliest lacks changes of some partitions that the size limit took, or for 0.
+     * Asks up to which stamp a start at the earliest lacks changes of some partitions. The answer is 0 if it lacks none.
      *
      * @param earliestAt see {@link braid.model.Lineage}
      */
     @Tag(382)
-    public record FindSizeTrim(int shard, PartitionSet partitions, long earliestAt) implements ToShard<Stamped> {}
+    public record FindTrim(int shard, PartitionSet partitions, long earliestAt) implements ToShard<Stamped> {}
 
     /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
     @Tag(75)

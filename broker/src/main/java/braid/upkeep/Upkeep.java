@@ -12,7 +12,7 @@ import braid.retention.RetentionProtocol.Wish;
 import braid.retention.SegmentCleaner;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
-import braid.shard.ShardProtocol.FindSizeTrim;
+import braid.shard.ShardProtocol.FindTrim;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.LastingEarliest;
@@ -61,7 +61,7 @@ public final class Upkeep implements Shards.Fetcher {
                 (shard, request) -> shard.logs().earliest(request.partitions()).thenApply(Stamped::new));
         shards.serve(LastingEarliest.class, retention::lastingEarliest);
         shards.serve(GivenEarliest.class, retention::givenEarliest);
-        shards.serve(FindSizeTrim.class, retention::findSizeTrim);
+        shards.serve(FindTrim.class, retention::findTrim);
         shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));

@@ -32,7 +32,7 @@ public final class GroupWorker implements Source {
     private final SubscriptionSet intake;
     private final HeldStreams holdings;
     private final Membership membership;
-    private volatile Optional<Instant> trimmedBySize = Optional.empty();
+    private volatile Optional<Instant> trimmedThrough = Optional.empty();
     private final BitSet streamsWithOwnCursor = new BitSet();
     private @Nullable Batch inHand;
 
@@ -194,14 +194,14 @@ public final class GroupWorker implements Source {
                     }
                 })
                 .thenApply(joined -> {
-                    trimmedBySize = joined.trimmedBySize();
+                    trimmedThrough = joined.trimmedThrough();
                     return this;
                 });
     }
 
-    /** Returns what {@link Reader#trimmedBySize} would for the group, if that was reading from the earliest when this worker joined. */
-    public Optional<Instant> trimmedBySize() {
-        return trimmedBySize;
+    /** Returns what {@link Reader#trimmedThrough} would for the group, if that was reading from the earliest when this worker joined. */
+    public Optional<Instant> trimmedThrough() {
+        return trimmedThrough;
     }
 
     private void doChores() {

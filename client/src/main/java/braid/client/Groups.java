@@ -44,7 +44,7 @@ public final class Groups {
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean forWorkers;
-    private final Consumer<Instant> onTrimmedBySize;
+    private final Consumer<Instant> onTrimmedThrough;
 
     Groups(BraidClient client) {
         this(client, () -> CompletableFuture.completedFuture(null), false, through -> {});
@@ -54,25 +54,25 @@ public final class Groups {
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
             boolean forWorkers,
-            Consumer<Instant> onTrimmedBySize) {
+            Consumer<Instant> onTrimmedThrough) {
         this.client = client;
         this.stillWanted = stillWanted;
         this.forWorkers = forWorkers;
-        this.onTrimmedBySize = onTrimmedBySize;
+        this.onTrimmedThrough = onTrimmedThrough;
     }
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Groups onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Groups(client, check, forWorkers, onTrimmedBySize);
+        return new Groups(client, check, forWorkers, onTrimmedThrough);
     }
 
     /** For a frontend that asks for checkpoints on behalf of workers. Otherwise the group takes it for a reader whose crash it would not see. */
     public Groups forWorkers() {
-        return new Groups(client, stillWanted, true, onTrimmedBySize);
+        return new Groups(client, stillWanted, true, onTrimmedThrough);
     }
 
-    /** Tells a listener of {@link GroupSummary#trimmedBySize} before it gives checkpoints that lack such changes. */
-    public Groups onTrimmedBySize(Consumer<Instant> listener) {
+    /** Tells a listener of {@link GroupSummary#trimmedThrough} before it gives checkpoints, or a peek, that lack such changes. */
+    public Groups onTrimmedThrough(Consumer<Instant> listener) {
         return new Groups(client, stillWanted, forWorkers, listener);
     }
 
@@ -215,6 +215,7 @@ public final class Groups {
     /** Reads what a group would get next, with each key in order, and neither joins nor advances it. */
     public CompletableFuture<Source> peek(String group, boolean untilNow) {
         return showNative(group).thenCompose(status -> {
+            status.group().trimmedThrough().ifPresent(onTrimmedThrough);
             List<Cursor> checkpoints = status.streams().stream()
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
@@ -286,7 +287,7 @@ public final class Groups {
                         },
                         origin == null ? null : () -> locate(group, origin, described)))
                 .thenApply(saved -> {
-                    saved.trimmedBySize().ifPresent(onTrimmedBySize);
+                    saved.trimmedThrough().ifPresent(onTrimmedThrough);
                     return saved.cursors();
                 });
     }

@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class Reader implements Source {
     private final SubscriptionSet intake;
     private final List<Cursor> start;
-    private final Optional<Instant> trimmedBySize;
+    private final Optional<Instant> trimmedThrough;
     private final Map<Integer, Subscription> streams = new ConcurrentSkipListMap<>();
     private volatile @Nullable Batch atHandOff;
 
-    Reader(SubscriptionSet intake, List<Cursor> start, Optional<Instant> trimmedBySize) {
+    Reader(SubscriptionSet intake, List<Cursor> start, Optional<Instant> trimmedThrough) {
         this.intake = intake;
         this.start = start;
-        this.trimmedBySize = trimmedBySize;
+        this.trimmedThrough = trimmedThrough;
         intake.onAllComplete(intake.inbox::complete);
         // A node opens streams in the order of asking, and thousands take a while. So the oldest go first.
         start.stream()
@@ -59,11 +59,11 @@ public final class Reader implements Source {
     }
 
     /**
-     * For a start at the earliest, returns the time up to which the feed lacks changes that {@code retention.size} removed before
-     * their retention was over. It is empty if this reader misses none.
+     * For a start at the earliest, returns the time up to which retention had removed changes of this reader's partitions, for
+     * their age or for {@code retention.size}. It is empty if they had lost none, and for any other start.
      */
-    public Optional<Instant> trimmedBySize() {
-        return trimmedBySize;
+    public Optional<Instant> trimmedThrough() {
+        return trimmedThrough;
     }
 
     /** Returns the stamp up to which a reader until now is sure to read. Its last batches may reach beyond. */

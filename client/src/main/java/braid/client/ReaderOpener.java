@@ -29,7 +29,7 @@ final class ReaderOpener {
     private final PageRouter switchboard;
     private final ReadOptions options;
     private final long askedAt;
-    private long trimmedBySize = Stamps.NONE;
+    private long trimmedThrough = Stamps.NONE;
 
     ReaderOpener(LoopGate gate, PageRouter switchboard, ReadOptions options) {
         this.gate = gate;
@@ -54,7 +54,7 @@ final class ReaderOpener {
     private CompletableFuture<Reader> openAt(Described described, List<Integer> streams, List<Cursor> expired) {
         return cursors(described, streams)
                 .thenCompose(cursors -> openIntake(described, streams).thenCompose(intake -> {
-                    Reader reader = new Reader(intake, cursors, trimmedBySize(described));
+                    Reader reader = new Reader(intake, cursors, trimmedThrough(described));
                     if (!options.start.isEarliest()
                             || options.start.cursors.size() == cursors.size()
                             || cursors.equals(expired)) {
@@ -146,17 +146,17 @@ final class ReaderOpener {
                 .call(request.delayedBy(switchboard.nodes.loop.nowMicros() - askedAt), options.via)
                 .thenApply(found -> {
                     if (request.edge() == Edge.EARLIEST && options.start.isEarliest()) {
-                        trimmedBySize = found.trimmedBySize();
+                        trimmedThrough = found.trimmedThrough();
                     }
                     return found;
                 });
     }
 
-    /** Tells that of the start which was located last. See {@link Reader#trimmedBySize}. */
-    private Optional<Instant> trimmedBySize(Described described) {
-        return trimmedBySize == Stamps.NONE
+    /** Tells that of the start which was located last. See {@link Reader#trimmedThrough}. */
+    private Optional<Instant> trimmedThrough(Described described) {
+        return trimmedThrough == Stamps.NONE
                 ? Optional.empty()
-                : Optional.of(described.dates().timeOf(trimmedBySize));
+                : Optional.of(described.dates().timeOf(trimmedThrough));
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {

@@ -49,7 +49,7 @@ final class SeekPlanner {
     private boolean isNew;
 
     /** A Kafka group's record has no start that could say this. */
-    private long trimmedBySizeMillis;
+    private long trimmedThroughMillis;
 
     SeekPlanner(BraidClient client, GroupSummary group, SeekOptions options, boolean preview) {
         this.client = client;
@@ -85,11 +85,11 @@ final class SeekPlanner {
         return group.kind() == Kind.KAFKA ? topicsToMove().thenCompose(this::planOffsets) : planCheckpoints();
     }
 
-    /** Adds to the answer up to when the planned offsets pass over changes that the size limit took. */
+    /** Adds to the answer up to when the planned offsets pass over changes that retention has removed. */
     GroupStatus withNotice(GroupStatus moved) {
-        return trimmedBySizeMillis == 0
+        return trimmedThroughMillis == 0
                 ? moved
-                : new GroupStatus(moved.group().withTrimmedBySize(trimmedBySizeMillis), moved.streams());
+                : new GroupStatus(moved.group().withTrimmedThrough(trimmedThroughMillis), moved.streams());
     }
 
     private CompletableFuture<SeekGroup> planCheckpoints() {
@@ -123,11 +123,11 @@ final class SeekPlanner {
             return to.locate(described, List.of(), false, client.loop(), client::call)
                     .thenApply(at -> stream == null
                             ? request(feed, at, List.of(), Stamps.NONE)
-                            : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0)), at.trimmedBySize()));
+                            : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0)), at.trimmedThrough()));
         });
     }
 
-    private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved, long trimmedBySize) {
+    private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved, long trimmedThrough) {
         return new SeekGroup(
                 group.name(),
                 feed.identity(),
@@ -137,7 +137,7 @@ final class SeekPlanner {
                 cursors,
                 preview,
                 GroupTicket.NONE,
-                trimmedBySize);
+                trimmedThrough);
     }
 
     /** A seek of all streams includes the topics that the group was given and has not committed in, if they still exist. */
@@ -216,9 +216,9 @@ final class SeekPlanner {
                         ErrorCode.CURSOR_EXPIRED,
                         "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyNoBeginning()));
             }
-            if (point.isTrimmedBySize()) {
-                trimmedBySizeMillis =
-                        Math.max(trimmedBySizeMillis, described.dates().millisOf(point.stamp()));
+            if (start.isEarliest() && point.changes() > 0) {
+                trimmedThroughMillis =
+                        Math.max(trimmedThroughMillis, described.dates().millisOf(point.stamp()));
             }
             return offsetAt(point);
         });

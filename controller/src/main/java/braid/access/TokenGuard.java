@@ -316,7 +316,7 @@ final class TokenGuard implements Access {
                 group.owner(),
                 group.countsAsLost(),
                 group.stopped(),
-                group.trimmedBySizeMillis());
+                group.trimmedThroughMillis());
     }
 
     private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {

@@ -217,7 +217,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *     takes a batch that was read after a later one.
      * @param sessionMillis for so long after the request, no stream is taken from the worker for its silence
      * @param silent for a read, the worker's streams that need a shard which does not answer
-     * @param trimmedBySizeMillis see {@link GroupSummary#trimmedBySize}
+     * @param trimmedThroughMillis see {@link GroupSummary#trimmedThrough}
      */
     @Tag(182)
     public record Synced(
@@ -230,7 +230,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             int recoveries,
             int sessionMillis,
             List<Integer> silent,
-            long trimmedBySizeMillis)
+            long trimmedThroughMillis)
             implements Message {
         public Synced withSilent(List<Integer> others) {
             return new Synced(
@@ -243,11 +243,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     recoveries,
                     sessionMillis,
                     others,
-                    trimmedBySizeMillis);
+                    trimmedThroughMillis);
         }
 
-        public Optional<Instant> trimmedBySize() {
-            return timeOf(trimmedBySizeMillis);
+        public Optional<Instant> trimmedThrough() {
+            return timeOf(trimmedThroughMillis);
         }
     }
 
@@ -287,17 +287,17 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             String owner,
             boolean countsAsLost,
             boolean stopped,
-            long trimmedBySizeMillis) {
+            long trimmedThroughMillis) {
         public GroupSummary(
                 String name, Kind kind, List<String> feeds, List<String> workers, String owner, boolean countsAsLost) {
             this(name, kind, feeds, workers, owner, countsAsLost, false, 0);
         }
 
         public GroupSummary withStopped(boolean value) {
-            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, value, trimmedBySizeMillis);
+            return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, value, trimmedThroughMillis);
         }
 
-        public GroupSummary withTrimmedBySize(long millis) {
+        public GroupSummary withTrimmedThrough(long millis) {
             return new GroupSummary(name, kind, feeds, workers, owner, countsAsLost, stopped, millis);
         }
 
@@ -305,8 +305,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
          * For a group that is reading from the earliest, returns the time up to which it lacks changes that the size limit took. It is empty
          * in a list, and once all streams have come to the moment when the group began there.
          */
-        public Optional<Instant> trimmedBySize() {
-            return timeOf(trimmedBySizeMillis);
+        public Optional<Instant> trimmedThrough() {
+            return timeOf(trimmedThroughMillis);
         }
     }
 
@@ -319,7 +319,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param all if not null, where every stream goes that has no cursor here
      * @param offsets for a Kafka group, which takes nothing else
      * @param given the cursors from which the others were worked out. None may be of a lost history.
-     * @param trimmedBySize as in {@link Located}, for a cursor at the earliest
+     * @param trimmedThrough as in {@link Located}, for a cursor at the earliest
      */
     @Tag(186)
     public record SeekGroup(
@@ -331,7 +331,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<Cursor> given,
             boolean preview,
             GroupTicket ticket,
-            long trimmedBySize)
+            long trimmedThrough)
             implements Request<GroupStatus>, ToGroup {
         public SeekGroup(
                 String group,
@@ -346,7 +346,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public SeekGroup with(GroupTicket other) {
-            return new SeekGroup(group, feedIdentity, all, cursors, offsets, given, preview, other, trimmedBySize);
+            return new SeekGroup(group, feedIdentity, all, cursors, offsets, given, preview, other, trimmedThrough);
         }
     }
 
@@ -445,9 +445,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */
     @Tag(193)
-    public record Checkpoints(List<Cursor> cursors, long trimmedBySizeMillis) implements Message {
-        public Optional<Instant> trimmedBySize() {
-            return timeOf(trimmedBySizeMillis);
+    public record Checkpoints(List<Cursor> cursors, long trimmedThroughMillis) implements Message {
+        public Optional<Instant> trimmedThrough() {
+            return timeOf(trimmedThroughMillis);
         }
     }
 

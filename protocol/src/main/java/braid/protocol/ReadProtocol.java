@@ -129,7 +129,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      * A start, and the parts of its {@link Lineage}. Groups store it.
      *
      * @param leaderEpochs for each of the request's streams, or empty
-     * @param trimmedBySize for the earliest, the stamp up to which it lacks changes that the size limit took, or 0
+     * @param trimmedThrough for the earliest, the stamp up to which it lacks changes that retention has removed, or 0
      * @param isGiven whether the client named this stamp itself, so that asking again later gives the same
      */
     @Tag(35)
@@ -138,11 +138,11 @@ public final class ReadProtocol implements Vocabulary.Protocol {
             int recoveries,
             long earliestAt,
             List<Integer> leaderEpochs,
-            long trimmedBySize,
+            long trimmedThrough,
             boolean isGiven)
             implements Message {
-        public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedBySize) {
-            this(stamp, recoveries, earliestAt, leaderEpochs, trimmedBySize, false);
+        public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs, long trimmedThrough) {
+            this(stamp, recoveries, earliestAt, leaderEpochs, trimmedThrough, false);
         }
 
         public Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs) {

@@ -59,8 +59,8 @@ abstract sealed class Answer {
         dates = source;
     }
 
-    final Dates dates() {
-        return dates.get();
+    final ReadPosition.View viewOf(ReadPosition place, boolean finished) {
+        return place.view(finished, dates.get(), exchange.trimmedThrough());
     }
 
     final long changes() {
@@ -74,7 +74,7 @@ abstract sealed class Answer {
 
     final ReadPosition.View progressTo(ReadPosition place) {
         given = place.cursor();
-        return ReadPosition.at(place.cursor()).view(false, dates());
+        return viewOf(ReadPosition.at(place.cursor()), false);
     }
 
     final int unsentBytes() {
@@ -117,7 +117,7 @@ abstract sealed class Answer {
 
         @Override
         void end(ReadPosition place, boolean finished) throws IOException {
-            endWith(place.view(finished, dates()));
+            endWith(viewOf(place, finished));
         }
 
         /** Sends the page, with the fields of a record after its changes. */
@@ -161,7 +161,7 @@ abstract sealed class Answer {
         @Override
         void end(ReadPosition place, boolean finished) throws IOException {
             if (query.progress() || place.handOff() != null) {
-                add(SharedText.of(Json.write(place.view(finished, dates())) + "\n"));
+                add(SharedText.of(Json.write(viewOf(place, finished)) + "\n"));
             }
             send(true);
         }
@@ -192,7 +192,7 @@ abstract sealed class Answer {
 
         @Override
         void end(ReadPosition place, boolean finished) throws IOException {
-            addEvent(place.handOff() == null ? "end" : "hand_off", place.view(finished, dates()));
+            addEvent(place.handOff() == null ? "end" : "hand_off", viewOf(place, finished));
             send(true);
         }
 

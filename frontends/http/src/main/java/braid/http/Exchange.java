@@ -30,6 +30,8 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import braid.json.ChangeWriter;
+import java.time.Instant;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
@@ -45,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 /** One request and its answer. Used only on the frontend's loop. Once it has ended, whatever is sent is dropped. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
 final class Exchange {
+    static final String TRIMMED_THROUGH = "Braid-Trimmed-Through";
+
     static final String JSON = "application/json";
 
     /** A step towards the answer. */
@@ -179,6 +183,17 @@ final class Exchange {
     /** Returns the headers that the answer will have. */
     HttpHeaders headers() {
         return headers;
+    }
+
+    /** Has the answer say that its start at the earliest lacks changes up to a time. */
+    void tellOfTrim(Instant through) {
+        headers.set(TRIMMED_THROUGH, ChangeWriter.time(through));
+    }
+
+    /** Returns that time for the body, since an EventSource sees no header, or null. */
+    @Nullable
+    String trimmedThrough() {
+        return headers.get(TRIMMED_THROUGH);
     }
 
     /** Runs a step. A refusal becomes the answer, and so does a bug, since it concerns only this request. */

@@ -25,7 +25,8 @@ record ReadPosition(
             String cursor,
             String completeThrough,
             boolean finished,
-            @Nullable HandOffView handOff) {}
+            @Nullable HandOffView handOff,
+ @Nullable String trimmedThrough) {}
 
     @JsonInclude(NON_NULL)
     record HandOffView(
@@ -40,13 +41,13 @@ record ReadPosition(
         return new ReadPosition(cursor, null, null);
     }
 
-    View view(boolean finished, Dates dates) {
+    View view(boolean finished, Dates dates, @Nullable String trimmedThrough) {
         // Later stamps can have the same millisecond as the last complete one.
         long complete = cursor.position().completeStamp();
         long whole = Stamps.ofMillis(Stamps.toMillis(Math.max(complete, complete + 1))) - 1;
         String time = ChangeWriter.time(
                 Instant.ofEpochMilli(Stamps.toMillis(Math.max(Stamps.NONE, whole)) - dates.leadAt(complete)));
-        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
+        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff), trimmedThrough);
     }
 
     private HandOffView viewOf(HandOff at) {

@@ -76,18 +76,10 @@ final class ReadRoutes {
             readForGroup(exchange, query, query.group().get());
         } else {
             exchange.when(exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)), reader -> {
-                tellOfTrim(exchange, reader);
+                reader.trimmedThrough().ifPresent(exchange::tellOfTrim);
                 new ResponsePump(site, exchange, query, reader, null).start();
             });
         }
-    }
-
-    private static void tellOfTrim(Exchange exchange, Reader reader) {
-        reader.trimmedBySize().ifPresent(trimHeaderOf(exchange));
-    }
-
-    static Consumer<Instant> trimHeaderOf(Exchange exchange) {
-        return through -> exchange.headers().set("Braid-Trimmed-By-Size", ChangeWriter.time(through));
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -106,7 +98,7 @@ final class ReadRoutes {
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
-                start -> groups.onTrimmedBySize(trimHeaderOf(exchange)).checkpoint(group, query.feed(), stream, start);
+                start -> groups.onTrimmedThrough(exchange::tellOfTrim).checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
                 .exceptionallyCompose(failure -> {
@@ -163,7 +155,7 @@ final class ReadRoutes {
      */
     private CompletableFuture<Cursor> tryStart(Exchange exchange, ReadOptions options) {
         return exchange.client().openReader(options.untilNow()).thenCompose(reader -> {
-            tellOfTrim(exchange, reader);
+            reader.trimmedThrough().ifPresent(exchange::tellOfTrim);
             CompletableFuture<Cursor> served = new CompletableFuture<>();
             Loop.Timer timeout = site.loop.schedule(
                     Site.PATIENCE.toMillis() * 1000,

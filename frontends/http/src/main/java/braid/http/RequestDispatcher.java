@@ -43,7 +43,7 @@ final class RequestDispatcher {
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
                     .set(
                             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
-                            "Retry-After, Braid-Cursor, Braid-Trimmed-By-Size");
+                            "Retry-After, Braid-Cursor, " + Exchange.TRIMMED_THROUGH);
         }
     }
 

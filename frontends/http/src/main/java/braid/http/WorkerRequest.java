@@ -1,5 +1,7 @@
 package braid.http;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Reader;
@@ -26,6 +28,7 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;
@@ -65,7 +68,9 @@ final class WorkerRequest {
     private static final long ASK_AGAIN_MICROS = 250_000;
 
     /** What a page has after its changes. */
-    private record PageEnding(Commit commit, boolean finished) {}
+    private record PageEnding(Commit commit, boolean finished, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+
+    record Joined(String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
 
     private record Commit(String worker, List<Progress> streams) {}
 
@@ -96,7 +101,7 @@ final class WorkerRequest {
         this.recoveriesAtStart = site.context.recoveries();
     }
 
-    static CompletableFuture<Map<String, String>> join(
+    static CompletableFuture<Joined> join(
             Exchange exchange,
             long number,
             Described described,
@@ -116,10 +121,10 @@ final class WorkerRequest {
                         ticket -> new Join(
                                 group, described.feed().id(), Kind.CHECKPOINTS, member, start, ticket, minEpoch))
                 .thenApply(joined -> {
-                    joined.trimmedBySize().ifPresent(ReadRoutes.trimHeaderOf(exchange));
+                    joined.trimmedThrough().ifPresent(exchange::tellOfTrim);
                     return new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd());
                 })
-                .thenApply(joined -> Map.of("worker", new WorkerId(number, joined).toString()));
+                .thenApply(joined -> new Joined(new WorkerId(number, joined).toString(), exchange.trimmedThrough()));
     }
 
     CompletableFuture<?> leave() {
@@ -149,7 +154,7 @@ final class WorkerRequest {
 
     private void read(Query query, List<Report> released) {
         exchange.when(sync(Purpose.READ, released), synced -> {
-            synced.trimmedBySize().ifPresent(ReadRoutes.trimHeaderOf(exchange));
+            synced.trimmedThrough().ifPresent(exchange::tellOfTrim);
             List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
             if (exchange.hasEnded()) {
                 return; // The client may be at work on the answer to a later request.
@@ -404,7 +409,7 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished));
+            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
         }
     }
 }

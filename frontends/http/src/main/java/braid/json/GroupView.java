@@ -21,7 +21,7 @@ public record GroupView(
         @Nullable Long lagChanges,
         @Nullable Long lagMs,
         List<Stream> streams,
-        @JsonInclude(NON_NULL) @Nullable String trimmedBySize) {
+        @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {
 
     /** A group in a list. */
     public record Summary(String name, String kind, List<String> feeds, List<String> workers) {
@@ -83,6 +83,6 @@ public record GroupView(
                 known ? changes : null,
                 known ? millis : null,
                 streams.stream().map(Stream::of).toList(),
-                status.group().trimmedBySize().map(ChangeWriter::time).orElse(null));
+                status.group().trimmedThrough().map(ChangeWriter::time).orElse(null));
     }
 }

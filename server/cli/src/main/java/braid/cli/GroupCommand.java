@@ -84,7 +84,7 @@ final class GroupCommand {
             }
             output().print(
                             group,
-                            headline(group) + "\n\n"
+                            headline(group) + trimNotice(group) + "\n\n"
                                     + Output.table(List.of("STREAM", "WORKER", "LAG", "AGE", ""), rows));
         }
     }
@@ -185,11 +185,7 @@ final class GroupCommand {
             }
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
-            if (after.trimmedBySize() != null) {
-                verdict = TailCommand.trimNotice(String.join("' or '", after.feeds()), after.trimmedBySize()) + "\n"
-                        + verdict;
-            }
-            output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
+            output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + trimNotice(after) + "\n" + verdict);
         }
     }
 
@@ -348,6 +344,12 @@ final class GroupCommand {
                         group.workers().size(),
                         changes == null ? "? changes" : Words.count(changes, "change"),
                         age(group.lagMs()));
+    }
+
+    /** Returns a further line if the group reads from an earliest that lacks changes. */
+    private static String trimNotice(GroupView group) {
+        String through = group.trimmedThrough();
+        return through == null ? "" : "\n" + TailCommand.trimNotice(String.join("' or '", group.feeds()), through);
     }
 
     private static String label(GroupView group, GroupView.Stream stream) {

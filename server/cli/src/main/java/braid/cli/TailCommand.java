@@ -6,6 +6,7 @@ import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
+import braid.client.Groups;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Source;
@@ -21,7 +22,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -117,10 +120,13 @@ final class TailCommand extends ClientCommand {
             throw invalid("--group alone shows all of a group's streams from its checkpoints. To work in the group,"
                     + " or to start a new one, add --join.");
         }
-        try (Source source = awaitPatiently(client, () -> client.groups().peek(name, untilNow))) {
+        AtomicReference<@Nullable Instant> trimmed = new AtomicReference<>();
+        Groups groups = client.groups().onTrimmedThrough(trimmed::set);
+        try (Source source = awaitPatiently(client, () -> groups.peek(name, untilNow))) {
             if (!source.feed().name().equals(feed)) {
                 throw invalid("Group '" + name + "' reads '" + source.feed().name() + "', not '" + feed + "'.");
             }
+            Optional.ofNullable(trimmed.get()).ifPresent(this::tellOfTrim);
             print(source, StreamFinder.OF_BATCHES, (batch, printed) -> true, () -> false);
         }
     }
@@ -134,7 +140,7 @@ final class TailCommand extends ClientCommand {
         }
         try (Reader reader = awaitPatiently(
                 client, () -> client.openReader((untilNow ? options.untilNow() : options).from(asOfNow(start))))) {
-            reader.trimmedBySize().ifPresent(this::tellOfTrim);
+            reader.trimmedThrough().ifPresent(this::tellOfTrim);
             if (!untilNow && startsRetired(client, reader)) {
                 terminal()
                         .err()
@@ -152,7 +158,7 @@ final class TailCommand extends ClientCommand {
     }
 
     static String trimNotice(String feed, String through) {
-        return "retention.size has removed changes of '%s' before their retention was over. None after %s is missing."
+        return "Retention has removed older changes of '%s', so 'earliest' is not its whole history. None after %s is missing."
                 .formatted(feed, through);
     }
 
@@ -208,7 +214,7 @@ final class TailCommand extends ClientCommand {
             }
             return client.joinAsync(untilNow ? options.untilNow() : options);
         });
-        worker.trimmedBySize().ifPresent(this::tellOfTrim);
+        worker.trimmedThrough().ifPresent(this::tellOfTrim);
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
         // As a resource, a failure to leave does not hide the failure that ended the reading.
         try (OnInterrupt interrupt = new OnInterrupt();

@@ -79,6 +79,7 @@ final class SimHttpReader implements SimHttp.Listener {
         if (start != null && (status == 200 || status == 410)) {
             if (from.equals("earliest")) {
                 reading.startsAtEarliest(cluster.trimmableWrites());
+                reading.onTrimNotice(head.headers().contains("Braid-Trimmed-Through"));
             } else if (from.equals("latest")) {
                 reading.startsAtLatest();
             } else if (from.contains(":")) {

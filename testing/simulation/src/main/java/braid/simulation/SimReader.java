@@ -60,7 +60,7 @@ final class SimReader {
         this.client = client;
         this.feed = feed;
         this.streams = streams;
-        this.declareStart = reading -> reading.startsAtEarliest(cluster.trimmableWrites());
+        this.declareStart = this::startsAtEarliest;
         this.options = ReadOptions.feed(feed.name());
         int first = streams.get(0);
         if (first >= 0) {
@@ -168,6 +168,14 @@ final class SimReader {
     @Override
     public String toString() {
         return (reader == null ? "opening " : "") + readings.values();
+    }
+
+    /** One notice stands for all of the reader's streams, so with several it need not be about this one. */
+    private void startsAtEarliest(Reading reading) {
+        reading.startsAtEarliest(cluster.trimmableWrites());
+        if (reader != null && (streams.size() == 1 || reader.trimmedThrough().isEmpty())) {
+            reading.onTrimNotice(reader.trimmedThrough().isPresent());
+        }
     }
 
     private void onOpened(Reader opened) {

@@ -60,7 +60,7 @@ final class TrimmedStartsTest extends KafkaGroupStory {
 
         pass(700);
         var moved = world.await(cluster.operator.groups().seek(group, Start.earliest()));
-        assertThat(moved.group().trimmedBySize()).isPresent();
+        assertThat(moved.group().trimmedThrough()).isPresent();
         assertThat(starts("quiet").get(0)).isEqualTo(1);
     }
 

@@ -129,24 +129,24 @@ class UnevenTrimsTest extends Story {
         Instant saved = Stamps.toInstant(world.await(cluster.operator.writer().put("billing", keyIn(1), "young"))
                 .stamp());
         world.await(cluster.operator.writer().put("billing", keyIn(0), "in the quiet shard"));
-        assertThat(trimmedBySize(ReadOptions.feed("billing"))).isEmpty();
+        assertThat(trimmedThrough(ReadOptions.feed("billing"))).isEmpty();
         while (trimmedThroughIn(1) == 0) {
             flood();
         }
         world.await(cluster.operator.writer().put("later", keyIn(1), "kept"));
 
         assertThat(read(ReadOptions.feed("billing").untilNow())).hasSize(1);
-        assertThat(trimmedBySize(ReadOptions.feed("billing"))).contains(saved);
-        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(0, 1))).contains(saved);
-        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(1))).contains(saved);
-        assertThat(trimmedBySize(ReadOptions.feed("billing").streams(0))).isEmpty();
-        assertThat(trimmedBySize(ReadOptions.feed("billing").from(Start.latest())))
+        assertThat(trimmedThrough(ReadOptions.feed("billing"))).contains(saved);
+        assertThat(trimmedThrough(ReadOptions.feed("billing").streams(0, 1))).contains(saved);
+        assertThat(trimmedThrough(ReadOptions.feed("billing").streams(1))).contains(saved);
+        assertThat(trimmedThrough(ReadOptions.feed("billing").streams(0))).isEmpty();
+        assertThat(trimmedThrough(ReadOptions.feed("billing").from(Start.latest())))
                 .isEmpty();
-        assertThat(trimmedBySize(ReadOptions.feed("later"))).isEmpty();
+        assertThat(trimmedThrough(ReadOptions.feed("later"))).isEmpty();
         var worker = world.await(
                 cluster.operator.joinAsync(GroupOptions.of("java", "billing").startingAt(Start.earliest())));
-        assertThat(worker.trimmedBySize()).contains(saved);
-        String header = "Braid-Trimmed-By-Size: " + ChangeWriter.time(saved);
+        assertThat(worker.trimmedThrough()).contains(saved);
+        String header = "Braid-Trimmed-Through: " + ChangeWriter.time(saved);
         assertThat(ask("GET /v1/tables/billing/changes?until_now=true", "")).contains(header);
         assertThat(ask("GET /v1/tables/billing/changes?until_now=true&group=plain", ""))
                 .contains(header);
@@ -159,12 +159,12 @@ class UnevenTrimsTest extends Story {
         keep(Policy.DEFAULT.retention(), 0);
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
-        assertThat(trimmedBySize(ReadOptions.feed("billing"))).contains(saved);
+        assertThat(trimmedThrough(ReadOptions.feed("billing"))).contains(saved);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", ", \"stream\": 1"})
-    void soIsAGroupThatIsSoughtToTheEarliestUntilItHasCaughtUp(String stream) {
+    void groupThatIsSoughtToTheEarliestIsToldOfAFloodUntilItHasCaughtUp(String stream) {
         start(
                 new Plan(3, 2, new Policy(Policy.DEFAULT.retention(), 40_000, Policy.DEFAULT.replaceAfter()), SMALL),
                 20,
@@ -180,14 +180,14 @@ class UnevenTrimsTest extends Story {
         assertThat(ask(read, "")).contains("200 OK").doesNotContain("Trimmed");
 
         assertThat(ask("POST /v1/groups/team/seek", "{\"to\": \"earliest\"" + stream + "}"))
-                .contains("\"trimmed_by_size\":\"" + ChangeWriter.time(saved));
+                .contains("\"trimmed_through\":\"" + ChangeWriter.time(saved));
 
-        String header = "Braid-Trimmed-By-Size: " + ChangeWriter.time(saved);
+        String header = "Braid-Trimmed-Through: " + ChangeWriter.time(saved);
         assertThat(ask(read, "")).contains(header);
         assertThat(ask("POST /v1/groups/team/workers", "{\"feed\":\"billing\", \"session\":\"2s\"}"))
                 .contains(header);
         var second = world.await(cluster.operator.joinAsync(GroupOptions.of("team", "billing")));
-        assertThat(second.trimmedBySize()).contains(saved);
+        assertThat(second.trimmedThrough()).contains(saved);
         world.await(second.leave());
         pass(5);
 
@@ -363,7 +363,8 @@ class UnevenTrimsTest extends Story {
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
         assertThat(earliestOffset().beginning()).isEqualTo(3);
-        assertThat(trimmedBySize(ReadOptions.feed("orders"))).isEmpty();
+        assertThat(earliestOffset().isTrimmedBySize()).isFalse();
+        assertThat(trimmedThrough(ReadOptions.feed("orders"))).isPresent();
     }
 
     @Test
@@ -434,9 +435,9 @@ class UnevenTrimsTest extends Story {
         return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
     }
 
-    private Optional<Instant> trimmedBySize(ReadOptions options) {
+    private Optional<Instant> trimmedThrough(ReadOptions options) {
         try (Reader reader = world.await(cluster.operator.openReader(options.untilNow()))) {
-            return reader.trimmedBySize();
+            return reader.trimmedThrough();
         }
     }
 

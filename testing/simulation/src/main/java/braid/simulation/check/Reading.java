@@ -2,6 +2,7 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import braid.model.Cursor;
 import braid.model.Feed;
@@ -45,6 +46,7 @@ public final class Reading {
     private @Nullable Position reached;
     private int trimmableAtStart = -1;
     private long mayMissSentBefore;
+    private @Nullable Boolean toldOfTrim;
     private boolean startsAtTheEnd;
     private boolean endedAtNow;
     private boolean toldUnsafe;
@@ -78,6 +80,11 @@ public final class Reading {
     /** The reader asked for the earliest change, and retention can have taken only the run's first so many writes. */
     public void startsAtEarliest(int trimmableWrites) {
         trimmableAtStart = trimmableWrites;
+    }
+
+    /** The reader has opened at the earliest change, by an interface that says whether older ones were removed. */
+    public void onTrimNotice(boolean isGiven) {
+        toldOfTrim = isGiven;
     }
 
     /** The reader asked for the latest, and has just been told that it is in place. */
@@ -189,6 +196,10 @@ public final class Reading {
                     write);
         }
         require(
+                !Boolean.TRUE.equals(toldOfTrim) || mayLackChanges(feed),
+                "A reader from the earliest was told of removed changes, and lacks none",
+                this);
+        require(
                 trimmableAtExpiry < 0 || mayHaveExpired(feed) || missedTooManyHandOffs(feed),
                 "A cursor expired though nothing after it was trimmed",
                 this);
@@ -272,6 +283,11 @@ public final class Reading {
                         this,
                         write,
                         next < delivered.size() ? "for " + delivered.get(next) : "");
+                require(
+                        !Boolean.FALSE.equals(toldOfTrim),
+                        "A reader from the earliest lacks a change, and was not told",
+                        this,
+                        write);
             }
         }
         require(
@@ -285,6 +301,16 @@ public final class Reading {
     /** Returns whether a write that has been shown belongs to what is read. */
     public boolean covers(Write write, Feed feed) {
         return ClientHistory.isIn(write, feed, view);
+    }
+
+    /** The notice goes by partitions, so it may be of a prefix feed's other keys, or of what a stream had under another layout. */
+    private boolean mayLackChanges(Feed feed) {
+        Set<Write> got = delivered.stream().map(Delivery::write).collect(toSet());
+        return history.writes().stream()
+                        .limit(trimmableAtStart)
+                        .filter(write -> !got.contains(write))
+                        .anyMatch(write -> feed.layouts().stream()
+                                .anyMatch(layout -> ClientHistory.isInPartitions(write, layout.since() + 1, feed, view)));
     }
 
     /** Only a change of the view expires a cursor. Of a write that nobody has read, only the partition is known. */
