@@ -9,6 +9,8 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.control.ForcedRecovery;
 import braid.control.TestCluster;
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
@@ -219,8 +221,10 @@ class NewerFolderTest {
         cluster.kill(1, 2);
         cluster.runFor(10_000);
         var again = cluster.connect(0).admin();
-        cluster.await(
-                ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> ForcedRecovery.ofAll(again)));
+        cluster.await(ForcedRecovery.ofAll(again).exceptionallyCompose(outdatedByThatRecord -> {
+            assertThat(outdatedByThatRecord).matches(why -> Futures.isRefusal(why, ErrorCode.CONFLICT));
+            return ForcedRecovery.ofAll(again);
+        }));
         start(1, 2);
         assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);

@@ -12,6 +12,7 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -159,7 +160,7 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aCatalogThatMadeATableAfterItWasGivenUpIsSaved() {
+    void aCatalogThatMadeATableAfterItWasGivenUpIsSaved() throws IOException {
         begin(3);
         cluster.kill(1);
         cluster.runFor(11_000);
@@ -178,6 +179,10 @@ class TwoHistoriesTest {
 
         assertPayrollIsSavedOn(0, 2);
         assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains("lost these tables: #2"));
+        cluster.kill(0);
+        var inReplicas =
+                ReturningNodes.read(ReplicaChanges.allOn(cluster.host(0).disk()));
+        assertThat(inReplicas.keys().get("#2")).containsExactly("salary");
     }
 
     @Test
