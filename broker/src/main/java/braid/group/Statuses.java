@@ -73,7 +73,9 @@ final class Statuses {
                     lag));
         }
         return new GroupStatus(
-                group.summary(name).withStopped(stopped).withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
+                group.summary(name)
+                        .withStopped(stopped)
+                        .withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
                 streams);
     }
 

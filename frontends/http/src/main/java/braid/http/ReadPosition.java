@@ -26,7 +26,7 @@ record ReadPosition(
             String completeThrough,
             boolean finished,
             @Nullable HandOffView handOff,
- @Nullable String trimmedThrough) {}
+            @Nullable String trimmedThrough) {}
 
     @JsonInclude(NON_NULL)
     record HandOffView(

@@ -68,9 +68,13 @@ final class WorkerRequest {
     private static final long ASK_AGAIN_MICROS = 250_000;
 
     /** What a page has after its changes. */
-    private record PageEnding(Commit commit, boolean finished, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+    private record PageEnding(
+            Commit commit,
+            boolean finished,
+            @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
 
-    record Joined(String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+    record Joined(
+            String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
 
     private record Commit(String worker, List<Progress> streams) {}
 
@@ -409,7 +413,8 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
+            ((Answer.Page) answer)
+                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
         }
     }
 }

@@ -185,7 +185,10 @@ final class GroupCommand {
             }
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
-            output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + trimNotice(after) + "\n" + verdict);
+            output().print(
+                            seek,
+                            Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + trimNotice(after)
+                                    + "\n" + verdict);
         }
     }
 

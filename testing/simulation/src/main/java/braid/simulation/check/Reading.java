@@ -307,10 +307,10 @@ public final class Reading {
     private boolean mayLackChanges(Feed feed) {
         Set<Write> got = delivered.stream().map(Delivery::write).collect(toSet());
         return history.writes().stream()
-                        .limit(trimmableAtStart)
-                        .filter(write -> !got.contains(write))
-                        .anyMatch(write -> feed.layouts().stream()
-                                .anyMatch(layout -> ClientHistory.isInPartitions(write, layout.since() + 1, feed, view)));
+                .limit(trimmableAtStart)
+                .filter(write -> !got.contains(write))
+                .anyMatch(write -> feed.layouts().stream()
+                        .anyMatch(layout -> ClientHistory.isInPartitions(write, layout.since() + 1, feed, view)));
     }
 
     /** Only a change of the view expires a cursor. Of a write that nobody has read, only the partition is known. */
