@@ -505,6 +505,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unnamed-rollback-skips-kafka-records](unnamed-rollback-skips-kafka-records.md) | After an unnamed rollback a Kafka consumer skips (open) |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
+| [unsaved-running-clock-trimmed-early](unsaved-running-clock-trimmed-early.md) | Two starts without a saved running clock trimmed fresh changes |
 | [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
 | [until-now-page-held-at-a-hand-off](until-now-page-held-at-a-hand-off.md) | A worker's page until now held its changes for 25 s |
 | [used-number-was-saved-in-part](used-number-was-saved-in-part.md) | An HTTP write under a used number is saved in part, and did not say so |
