@@ -160,7 +160,8 @@ final class IntakeOutagesTest extends Story {
 
     @Test
     void aBusyProducerWithASlowIntakeDoesNotKeepAKeyToItself() {
-        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(700)));
+        List<SimNode> voters = cluster.votersOf(INTAKE);
+        voters.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(700)));
         CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
         for (int batch = 0; batch < 200; batch++) {
             var unused = cluster.operator.call(new Produce(INTAKE, List.of(firstBatchOf(batch, "busy", OTHER))));
@@ -171,7 +172,7 @@ final class IntakeOutagesTest extends Story {
         }
 
         assertThat(saved).isCompleted();
-        cluster.votersOf(INTAKE).forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(1)));
+        voters.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(1)));
         assertThat(valuesIn(OTHER)).containsSubsequence("busy", "beside", "busy");
     }
 
