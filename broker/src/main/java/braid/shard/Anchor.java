@@ -62,6 +62,9 @@ public final class Anchor {
         long[] record = readRecord(disk);
         this.number = record == null ? 0 : record[0];
         this.isCopy = isSaidToBeRestored(disk) || (record != null && !holds(record));
+        if (isCopy) {
+            takeWordThatItIsLatest(disk); // It was given for another folder.
+        }
     }
 
     /** Has the next look at a folder take it for a restored one. Blocks. */

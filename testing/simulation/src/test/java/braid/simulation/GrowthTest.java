@@ -202,6 +202,27 @@ class GrowthTest extends Story {
     }
 
     @Test
+    void anOperatorsWordThatTheFolderIsTheLatestDoesNotPassToACopyOfIt() throws IOException {
+        surviveAlone();
+        node(0).host.kill();
+        node(0).host.restart();
+        Anchor.acceptMove(disk());
+        node(0).host.kill();
+        disk().copyIn(disk().copy());
+
+        node(0).restart();
+        pass(20);
+
+        assertThat(cluster.leaderOf(Catalog.SHARD)).isEmpty();
+        assertThat(cluster.leaderOf(0)).isEmpty();
+        cluster.nodes.forEach(SimNode::startIfDown);
+        pass(20);
+        // An unnamed copy of a shard's only replica is held.
+        world.await(cluster.operator.admin().recordRestore());
+        awaitHealth();
+    }
+
+    @Test
     void aCatalogThatIsRecoveredFromAnOldDiskLetsNoShardOfThatDiskGoOn() {
         surviveAlone();
         node(0).restart();
