@@ -25,10 +25,10 @@ Only the last was built. The others were given up on paper.
 ## How it works
 
 A leader whose stamps are 10 s ahead asks its shard's voters for their clocks, and needs most of them. If none bears the stamps out, it asks all other nodes, and waits 400 ms for them.
-It remembers a node that did, and asks that one first, so a lasting disagreement costs four messages a second. The boundary and the lead are rounded to 100 ms, so that leaders mostly make the same shift. Its maker tells all who answered.
+It remembers a node that did, and asks that one first, so a lasting disagreement costs four messages a second. The boundary and the lead are rounded to 100 ms, so that leaders mostly make the same shift.
 
 Before any entry, a leader compares its node's lead with its shard's. If the node's is greater, a `Redate` goes first, with a boundary at or above the shard's last change. Nothing waits for that entry.
-The lead reaches other nodes with the clocks' readings, with changes, with starts by time and through the catalog. The catalog's record dates only cursors, lag and messages, and leaders send it again if a recovery loses it.
+A node [tells another of its lead](#a-stamp-never-outruns-its-lead) before it sends it anything else, and the catalog tells the rest. The catalog's record dates only cursors, lag and messages, and leaders send it again if a recovery loses it.
 
 A start by time fetches each shard's shifts and gaps, applies the old rule to each, and takes the least stamp. Leads only grow, so an answer that is out of date can only give too much.
 
@@ -50,7 +50,27 @@ That was found by reading, and `ShardDatesTest.aStartByTimeGoesByTheShardsThatAS
 
 At first writes waited only a second for the survey, and not at all after one that had decided nothing. Shifts were rounded up to whole seconds. In seed 5610276 of runs with clock faults, a leader that had not heard of a shift
 was raised to another shard's new stamps, and dated a change 1.09 s after any time that a clock had shown. Writes now wait until most voters have answered, whom a commit needs anyway. The finer rounding and the telling came with that.
-One case is narrowed and not closed: a leader whose own slow clock was just borne out can be raised before it hears of a shift, and dates by the old lead until its next survey.
+That only narrowed the race.
+
+## A stamp never outruns its lead
+
+**Problem.** Stamps pass from shard to shard: a merger raises a quiet one, and moves, Kafka's offsets and the catalog close one at another's stamp. The lead went other ways. A leader that got the stamp first took the lead for time.
+
+In seed 1081008 on 761dcc23, node 5 was cut off while all clocks went back by 49 hours. On its return it was raised to a stamp that had the others' lead, and saved a change 27 ms later, with no lead of its own.
+That change was dated 49 hours ahead of the clocks, and 1,023 ms after the latest time that any had shown. Waiting for most voters would have held that write. But nothing waits if two leads differ by under 10 s,
+or if the leader's slow clock was just borne out. `ShardDatesTest.aShardThatIsRaisedToAnothersStampDatesByThatStampsLead` stages the first: a change was dated 5.9 s ahead.
+
+| Option | Why not, or why |
+| --- | --- |
+| Survey the clocks at every raise that is ahead of the own clock | A leader with a slow clock would survey at each tick, and the survey need not reach the node that has the lead. Not built. |
+| Put the shifts into `Raise` and `Close` | Their sender has the stamp from some answer, which would need them too, and so would every later message with a stamp. Not built. |
+| **Each link between nodes sends the sender's shifts before its next message, whenever the lead has grown** | Chosen. Links keep their order, so the lead is first on every path, however many nodes lie on it. |
+
+It replaced the shifts in four messages, the three places where pages and dates passed them on, and the round in which a shift's maker told the others.
+**Cost:** one comparison for each message sent, which was not timed. After the first shift, each new link between nodes has one more message each way.
+
+**What is left, by reasoning:** the catalog's log has stamps but no shifts. If every node that knew of a shift restarts before a shard or the catalog has recorded it, the catalog's stamps keep a lead that nobody knows.
+A leader that is raised to one treats it like clocks that have gone back: it makes a shift at 10 s or more, and otherwise its times stand still until the clocks catch up.
 
 ## A slow leader stays a limit
 

@@ -72,10 +72,7 @@ public final class Subscriptions {
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
-                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> {
-                    catalog.hearOf(deliver.shifts());
-                    up.onPage(deliver.page());
-                }));
+                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);

@@ -42,12 +42,7 @@ public final class Mergers {
                 .on(
                         News.class,
                         (link, news) ->
-                                incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> {
-                                    if (news.dates() != null) {
-                                        context.catalog().hearOf(news.dates().shifts());
-                                    }
-                                    subscription.onNews(news);
-                                }));
+                                incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::onHeartbeat));
         context.counters().add("mergers", running::size);

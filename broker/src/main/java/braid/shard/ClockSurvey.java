@@ -59,15 +59,11 @@ final class ClockSurvey {
 
     static void serve(Shards shards, NodeContext context) {
         context.dispatcher().serve(ReadTimes.class, (link, read) -> {
-            context.catalog().hearOf(read.shifts());
             long highest = shards.all().stream()
                     .filter(shard -> shard.id() != Catalog.SHARD)
                     .mapToLong(shard -> shard.replica().lastStamp())
                     .reduce(Stamps.NONE, Math::max);
-            return completedFuture(new NodeTimes(
-                    context.loop().wallMicros(),
-                    highest,
-                    context.catalog().dates().shifts()));
+            return completedFuture(new NodeTimes(context.loop().wallMicros(), highest));
         });
     }
 
@@ -96,9 +92,7 @@ final class ClockSurvey {
     private CompletableFuture<Boolean> ask(Stream<Integer> nodes) {
         return Futures.all(nodes.filter(asked::add)
                         .map(node -> context.peers()
-                                .call(
-                                        node,
-                                        new ReadTimes(context.catalog().dates().shifts()))
+                                .call(node, new ReadTimes())
                                 .thenAccept(times -> onAnswer(node, times))
                                 .exceptionally(silent -> null))
                         .toList())
@@ -107,7 +101,6 @@ final class ClockSurvey {
 
     private void onAnswer(int node, NodeTimes times) {
         answered.add(node);
-        context.catalog().hearOf(times.shifts());
         highestStamp = Math.max(highestStamp, times.highestStamp());
         latestMicros =
                 Math.max(latestMicros, times.wallMicros() - context.loop().nowMicros());
@@ -117,15 +110,13 @@ final class ClockSurvey {
         }
     }
 
-    /** In round numbers, leaders that do this together mostly make one shift. The others hear of it before its stamps reach them. */
+    /** In round numbers, leaders that do this together mostly make one shift. */
     private void shiftIfAhead() {
         long boundaryMillis = roundedUp(Stamps.toMillis(highestStamp));
         long lead = roundedUp(boundaryMillis - latestMillis());
         if (needsShift()) {
             LOG.warn("All clocks have gone back. From now on stamps lead them by {}", Duration.ofMillis(lead));
             context.catalog().hearOf(List.of(new Dates.Shift(Stamps.ofMillis(boundaryMillis), lead)));
-            asked.clear();
-            var unused = ask(List.copyOf(answered).stream());
         }
     }
 

@@ -29,15 +29,11 @@ public final class ShardDates {
         Map<Integer, Dates> all = new TreeMap<>();
         return Futures.all(shards.stream()
                         .map(shard -> context.leaders()
-                                .call(new ReadDates(shard, known.shifts()))
+                                .call(new ReadDates(shard))
                                 .thenAccept(read -> all.put(shard, read.dates())))
                         .toList())
-                .thenCompose(read -> {
-                    all.values().forEach(dates -> catalog.hearOf(dates.shifts()));
-                    return catalog.dates().leadMillis() > known.leadMillis()
-                            ? of(context, shards)
-                            : completedFuture(all);
-                });
+                .thenCompose(read ->
+                        catalog.dates().leadMillis() > known.leadMillis() ? of(context, shards) : completedFuture(all));
     }
 
     /** Returns the least of the stamps that the shards' dates give, or {@link Stamps#NONE} for no shard. */
@@ -45,11 +41,8 @@ public final class ShardDates {
         return byShard.values().stream().mapToLong(stampBy).min().orElse(Stamps.NONE);
     }
 
-    static void serve(Shards shards, Catalog catalog) {
-        shards.serve(ReadDates.class, (shard, request) -> {
-            catalog.hearOf(request.shifts());
-            return (shard.lacksAShift() ? shard.close(Stamps.NONE) : completedFuture(Stamps.NONE))
-                    .thenApply(closed -> new DatesRead(shard.dates()));
-        });
+    static void serve(Shards shards) {
+        shards.serve(ReadDates.class, (shard, request) -> (shard.lacksAShift() ? shard.close(Stamps.NONE) : completedFuture(Stamps.NONE))
+                    .thenApply(closed -> new DatesRead(shard.dates())));
     }
 }

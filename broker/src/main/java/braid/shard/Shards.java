@@ -309,7 +309,8 @@ public final class Shards {
                         CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
         LossJudge.serve(this, context.catalog());
-        ShardDates.serve(this, context.catalog());
+        ShardDates.serve(this);
+        ShiftTeller.start(context);
         ClockSurvey.serve(this, context);
         RecoveredSpans.serve(this, context);
     }

@@ -105,7 +105,7 @@ final class StampClock {
         }
         if (!led.isEmpty() && catalog.hasUnspreadShifts()) {
             var unused =
-                    context.leaders().callOnce(new SpreadShifts(catalog.dates().shifts()));
+                    context.leaders().callOnce(new SpreadShifts());
         }
     }
 

@@ -42,7 +42,6 @@ final class StampSync {
         shards.serve(
                 SpreadShifts.class,
                 (own, request) -> editor.edit(draft -> {
-                    context.catalog().hearOf(request.shifts());
                     if (context.catalog().hasUnspreadShifts()) {
                         draft.put(Schema.DATES, Schema.HEARD, context.catalog().dates());
                     }

@@ -63,6 +63,7 @@ public final class Link {
     private boolean turnedAway;
     private boolean hasSpoken;
     private Hello told;
+    private @Nullable Message toldPreface;
     private long lastCall;
     private long sent;
     private int requestsOpen;
@@ -326,7 +327,17 @@ public final class Link {
         if (closed == null && maySend.test(message)) {
             sent++;
             liveness.beforeSend();
+            sendPrefaceIfNew();
             requireNonNull(connection).send(new Envelope(call, message));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // This runs for every message.
+    private void sendPrefaceIfNew() {
+        Message preface = links.preface.get();
+        if (preface != null && preface != toldPreface && (dialled || node() != LinkProtocol.CLIENT)) {
+            toldPreface = preface;
+            requireNonNull(connection).send(new Envelope(0, preface));
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** All the links of one node or client, and the one timer that watches over them while there are any. */
 public final class Links {
@@ -30,6 +31,7 @@ public final class Links {
     BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
     Consumer<Hello> admission = hello -> {};
     BiPredicate<Link, Message> isUnwanted = (link, message) -> false;
+    Supplier<@Nullable Message> preface = () -> null;
     final AnswerTimeout patience = new AnswerTimeout();
     private final Network network;
     private Supplier<Hello> self;
@@ -100,6 +102,14 @@ public final class Links {
     /** Sets a test for messages that are dropped as if lost. It sees no requests. */
     public void dropIf(BiPredicate<Link, Message> test) {
         isUnwanted = test;
+    }
+
+    /**
+     * Sets what gives a message, if any, that another node must hear before whatever is sent to it next. Each link sends it
+     * once, and again whenever it is another object. Clients do not get it.
+     */
+    public void prefaceWith(Supplier<@Nullable Message> latest) {
+        preface = latest;
     }
 
     /** Judges every link's greeting anew, since this side knows more than it did. */

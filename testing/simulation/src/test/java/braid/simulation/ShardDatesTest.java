@@ -8,10 +8,12 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
+import braid.shard.ShardProtocol.Close;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,6 +67,35 @@ final class ShardDatesTest extends Story {
         acknowledged.addAll(List.of(put(0), put(1)));
 
         assertThat(timesOf(ReadOptions.feed("changes"))).containsExactlyInAnyOrderElementsOf(acknowledged);
+    }
+
+    /** The two leads differ by too little for a survey of the clocks, and the catalog does not spread the greater. */
+    @Test
+    void aShardThatIsRaisedToAnothersStampDatesByThatStampsLead() {
+        start(6, 2, 20, 1);
+        List<SimNode> near = cluster.replicasOf(0);
+        List<SimNode> far = cluster.replicasOf(1);
+        put(0);
+        put(1);
+        near.forEach(one -> far.forEach(other -> network.cut(one.name(), other.name())));
+        setClocks(near, Duration.ofSeconds(-60));
+        setClocks(far, Duration.ofSeconds(-54));
+        await(() -> leadOf(0) > 0 && leadOf(1) > 0);
+        setClocks(far, Duration.ofSeconds(-60));
+        pass(10);
+        assertThat(leadOf(0) - leadOf(1)).isBetween(3_000L, 9_000L);
+        keepCatalogFrom(far);
+        network.heal();
+        pass(1);
+
+        var peers = leaderOf(0).node().context().peers();
+        long stamp = world.await(peers.call(leaderOf(0).id(), new Close(0, Stamps.NONE)))
+                .stamp();
+        world.await(peers.call(leaderOf(1).id(), new Close(1, stamp)));
+        Instant dated = put(1);
+
+        assertThat(dated).isBetween(now().minusSeconds(61), now().minusSeconds(59));
+        network.intercept(null);
     }
 
     /** With different leads, every tick would cost each stream an entry in its other shards. */
@@ -145,7 +176,7 @@ final class ShardDatesTest extends Story {
                 .filter(node -> node.node().shards().all().isEmpty())
                 .findFirst()
                 .orElseThrow();
-        keepCatalogFrom(List.of(spare), "ReadTimes");
+        keepCatalogFrom(List.of(spare), "KnownShifts");
         putDuringAndAfterALeap();
         pass(3);
         Instant wanted = put(1);

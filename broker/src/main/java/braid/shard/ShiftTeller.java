@@ -1,0 +1,47 @@
+package braid.shard;
+
+import braid.catalog.Catalog;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.model.BraidException;
+import braid.model.Dates;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.shard.DateProtocol.KnownShifts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells another node of this one's lead before it sends that node anything else. So by whatever way a stamp reaches a leader,
+ * the lead that it was given under has come first, and the leader does not take that lead for time.
+ */
+final class ShiftTeller {
+    private final Catalog catalog;
+    private @Nullable KnownShifts latest;
+    private long leadMillis;
+
+    private ShiftTeller(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    static void start(NodeContext context) {
+        ShiftTeller teller = new ShiftTeller(context.catalog());
+        context.peers().links().prefaceWith(teller::latest);
+        context.dispatcher().on(KnownShifts.class, teller::hear);
+    }
+
+    private @Nullable KnownShifts latest() {
+        Dates dates = catalog.dates();
+        if (dates.leadMillis() > leadMillis) {
+            leadMillis = dates.leadMillis();
+            latest = new KnownShifts(dates.shifts());
+        }
+        return latest;
+    }
+
+    private void hear(Link link, KnownShifts known) {
+        if (link.node() == LinkProtocol.CLIENT) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Only nodes tell of shifts.");
+        }
+        catalog.hearOf(known.shifts());
+    }
+}
