@@ -1,11 +1,7 @@
 package braid.shard;
 
 import braid.catalog.Catalog;
-import braid.link.Link;
-import braid.link.LinkProtocol;
-import braid.model.BraidException;
 import braid.model.Dates;
-import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.DateProtocol.KnownShifts;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +22,7 @@ final class ShiftTeller {
     static void start(NodeContext context) {
         ShiftTeller teller = new ShiftTeller(context.catalog());
         context.peers().links().prefaceWith(teller::latest);
-        context.dispatcher().on(KnownShifts.class, teller::hear);
+        context.dispatcher().on(KnownShifts.class, (link, known) -> context.catalog().hearOf(known.shifts()));
     }
 
     private @Nullable KnownShifts latest() {
@@ -36,12 +32,5 @@ final class ShiftTeller {
             latest = new KnownShifts(dates.shifts());
         }
         return latest;
-    }
-
-    private void hear(Link link, KnownShifts known) {
-        if (link.node() == LinkProtocol.CLIENT) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Only nodes tell of shifts.");
-        }
-        catalog.hearOf(known.shifts());
     }
 }

@@ -232,6 +232,10 @@ final class SimCluster {
 
     /** Returns every way in which a shard or a node has translated stamps into times. There is one until all clocks go back. */
     Set<Dates> datings() {
+        // A node goes by a shift as soon as it hears of it, before any shard or the catalog has it.
+        nodes.stream()
+                .filter(SimNode::isRunning)
+                .forEach(node -> datings.add(node.node().context().catalog().dates()));
         return datings;
     }
 
