@@ -81,10 +81,8 @@ class ReturnAfterRecoveryTest {
             cluster.await(ForcedRecovery.ofAll(operator.admin()));
             // A shard's leader sends this if all clocks have gone back.
             long dayAhead = Stamps.ofMillis(cluster.host(3).loop().wallMicros() / 1000 + 86_400_000);
-            var spread = cluster.node(3)
-                    .context()
-                    .leaders()
-                    .call(new SpreadShifts(List.of(new Dates.Shift(dayAhead, 86_400_000))));
+            cluster.copy(3).hearOf(List.of(new Dates.Shift(dayAhead, 86_400_000)));
+            var spread = cluster.node(3).context().leaders().call(new SpreadShifts());
             cluster.refusal(operator.admin().createTable("orders", 48));
             cluster.await(spread);
         }
