@@ -207,7 +207,7 @@ final class ShardDatesTest extends Story {
     }
 
     /** Cut off from each other, the sets take leads that differ by 5 s. A read then raises the stamps of the one with the smaller. */
-    @ExpectedToFail
+    @Test
     void aLeaderThatHasYetToHearOfAGreaterLeadDatesNoChangeAhead() {
         start(6, 2, 20, 1);
         List<SimNode> near = cluster.replicasOf(0);
@@ -228,7 +228,7 @@ final class ShardDatesTest extends Story {
         Instant dated = put(1);
 
         network.intercept(null);
-        assertThat(dated).as(ExpectedToFail.SYMPTOM).isBefore(now().plusSeconds(1));
+        assertThat(dated).isBefore(now().plusSeconds(1));
     }
 
     private List<Instant> putDuringAndAfterALeap() {
