@@ -72,7 +72,8 @@ public final class Subscriptions {
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
-                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
+                (link, deliver) -> incomingSubscriptions.with(
+                        link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries();
         history = catalog.history();
         catalog.onChange(this::onCatalogChanged);

@@ -41,8 +41,8 @@ public final class Mergers {
         context.dispatcher()
                 .on(
                         News.class,
-                        (link, news) ->
-                                incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
+                        (link, news) -> incomingSubscriptions.with(
+                                link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::onHeartbeat));
         context.counters().add("mergers", running::size);

@@ -42,7 +42,9 @@ public final class ShardDates {
     }
 
     static void serve(Shards shards) {
-        shards.serve(ReadDates.class, (shard, request) -> (shard.lacksAShift() ? shard.close(Stamps.NONE) : completedFuture(Stamps.NONE))
-                    .thenApply(closed -> new DatesRead(shard.dates())));
+        shards.serve(
+                ReadDates.class,
+                (shard, request) -> (shard.lacksAShift() ? shard.close(Stamps.NONE) : completedFuture(Stamps.NONE))
+                        .thenApply(closed -> new DatesRead(shard.dates())));
     }
 }

@@ -22,7 +22,8 @@ final class ShiftTeller {
     static void start(NodeContext context) {
         ShiftTeller teller = new ShiftTeller(context.catalog());
         context.peers().links().prefaceWith(teller::latest);
-        context.dispatcher().on(KnownShifts.class, (link, known) -> context.catalog().hearOf(known.shifts()));
+        context.dispatcher()
+                .on(KnownShifts.class, (link, known) -> context.catalog().hearOf(known.shifts()));
     }
 
     private @Nullable KnownShifts latest() {

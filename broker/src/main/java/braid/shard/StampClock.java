@@ -104,8 +104,7 @@ final class StampClock {
             }
         }
         if (!led.isEmpty() && catalog.hasUnspreadShifts()) {
-            var unused =
-                    context.leaders().callOnce(new SpreadShifts());
+            var unused = context.leaders().callOnce(new SpreadShifts());
         }
     }
 
