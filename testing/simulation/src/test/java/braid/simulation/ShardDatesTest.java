@@ -78,10 +78,10 @@ final class ShardDatesTest extends Story {
         put(0);
         put(1);
         near.forEach(one -> far.forEach(other -> network.cut(one.name(), other.name())));
-        setClocks(near, Duration.ofSeconds(-60));
+        setClocks(near, Duration.ofMinutes(-1));
         setClocks(far, Duration.ofSeconds(-54));
         await(() -> leadOf(0) > 0 && leadOf(1) > 0);
-        setClocks(far, Duration.ofSeconds(-60));
+        setClocks(far, Duration.ofMinutes(-1));
         pass(10);
         assertThat(leadOf(0) - leadOf(1)).isBetween(3_000L, 9_000L);
         keepCatalogFrom(far);
