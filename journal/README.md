@@ -196,4 +196,5 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [names](names.md) | Former names of classes |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |
+| [trim-notice](trim-notice.md) | Telling a late reader that changes are gone |
 | [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |
