@@ -10,6 +10,25 @@
             <outputDirectory>lib</outputDirectory>
         </file>
     </files>
+    <dependencySets>
+        <!-- The Java client and what it needs, for a class path. -->
+        <dependencySet>
+            <outputDirectory>lib/client</outputDirectory>
+            <useProjectArtifact>false</useProjectArtifact>
+            <useStrictFiltering>true</useStrictFiltering>
+            <includes>
+                <include>braid:braid-client</include>
+                <include>braid:braid-protocol</include>
+                <include>braid:braid-runtime</include>
+                <include>at.yawk.lz4:lz4-java</include>
+                <include>com.github.luben:zstd-jni</include>
+                <include>io.airlift:aircompressor</include>
+                <include>io.netty:*</include>
+                <include>org.jspecify:jspecify</include>
+                <include>org.slf4j:slf4j-api</include>
+            </includes>
+        </dependencySet>
+    </dependencySets>
     <fileSets>
         <fileSet>
             <directory>../../release/bin</directory>
@@ -23,6 +42,7 @@
                 <exclude>bin/**</exclude>
             </excludes>
         </fileSet>
+        <!-- The manual, and at their places in the repository the examples, tests and notes to which it links. -->
         <fileSet>
             <directory>../..</directory>
             <outputDirectory>.</outputDirectory>
@@ -30,7 +50,20 @@
                 <include>*.md</include>
                 <include>docs/**</include>
                 <include>workloads/**</include>
+                <include>journal/**</include>
+                <include>experiments/**</include>
+                <include>release/**</include>
+                <include>testing/known-issues/**</include>
+                <include>frontends/*/examples/**</include>
+                <include>*/src/**</include>
+                <include>*/*/src/**</include>
             </includes>
+            <excludes>
+                <exclude>**/target/**</exclude>
+                <exclude>**/node_modules/**</exclude>
+                <exclude>**/__pycache__/**</exclude>
+                <exclude>server/cli/src/test/releases/**</exclude>
+            </excludes>
         </fileSet>
     </fileSets>
 </assembly>

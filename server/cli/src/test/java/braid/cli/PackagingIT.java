@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ResourceBundle;
 import java.util.regex.MatchResult;
@@ -22,6 +23,7 @@ final class PackagingIT {
     private static final ResourceBundle BUILD = ResourceBundle.getBundle("build");
     private static final String VERSION = BUILD.getString("version");
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
+    private static final String UNPACK = "tar --strip-components=1 -xzf \"$ROOT\"/server/cli/target/braid-*.tar.gz\n";
 
     @TempDir
     Path folder;
@@ -68,7 +70,7 @@ final class PackagingIT {
 
     @Test
     void theDemoRunsFromTheArchive() throws Exception {
-        assertThat(bash("tar --strip-components=1 -xzf \"$ROOT\"/server/cli/target/braid-*.tar.gz && bin/braid demo"))
+        assertThat(bash(UNPACK + "bin/braid demo"))
                 .contains("OK: ");
     }
 
@@ -116,6 +118,39 @@ final class PackagingIT {
             assertThat(bash("'" + java + "' -cp target/orders-1.jar Orders " + cluster.servers()))
                     .contains("order-17 paid");
         }
+    }
+
+    @Test
+    void theArchivesClientRunsTheReadmesExample() throws Exception {
+        Files.writeString(folder.resolve("Orders.java"), readmeBlock("java"));
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(1))) {
+            new Shell(cluster.servers()).run("table", "create", "orders").succeeded();
+            assertThat(bash(UNPACK + "java -cp 'lib/client/*' Orders.java " + cluster.servers()))
+                    .contains("order-17 paid");
+        }
+    }
+
+    @Test
+    void theArchiveHasEveryFileToWhichItsManualLinks() throws Exception {
+        Pattern link = Pattern.compile("]\\((?!https?:)([^)# ]+)");
+        List<Path> targets = new ArrayList<>();
+        for (String name : bash(UNPACK + "ls *.md docs/*.md").lines().toList()) {
+            Path page = folder.resolve(name);
+            link.matcher(Files.readString(page))
+                    .results()
+                    .forEach(found -> targets.add(page.resolveSibling(found.group(1))));
+        }
+        assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
+    }
+
+    @Test
+    void onlyANodeWhoseJvmHasOneCoreGoesWithoutTheOptimisingCompiler() throws Exception {
+        String level = """
+                export OMP_NUM_THREADS=%d BRAID_JAVA_OPTS='-XX:ActiveProcessorCount=%d -XX:+PrintFlagsFinal -Xms128m -version'
+                bin/braid node run | grep -w TieredStopAtLevel
+                """;
+        assertThat(bash(UNPACK + level.formatted(1, 2))).contains("= 4");
+        assertThat(bash(level.formatted(2, 1))).contains("= 1");
     }
 
     /** Does what {@code mvn install} would, but into a repository of this test's own. */
