@@ -70,8 +70,7 @@ final class PackagingIT {
 
     @Test
     void theDemoRunsFromTheArchive() throws Exception {
-        assertThat(bash(UNPACK + "bin/braid demo"))
-                .contains("OK: ");
+        assertThat(bash(UNPACK + "bin/braid demo")).contains("OK: ");
     }
 
     @Test
