@@ -117,7 +117,7 @@ CompletableFuture<Void> saved = writer.checkpoint(bytes);  // ChangeSink.save; a
 - A position needs 18 bytes, compared as unsigned bytes. One `long` cannot hold an LSN and an index. Positions have gaps.
 - A shard keeps an epoch and a highest position for each name. It refuses an older epoch, and drops a position at or below the highest. It must never save a position after losing an earlier one of the same epoch.
   The highest position must move with a partition, outlast retention, and carry over from one epoch to the next.
-- `state()` must not return before the older epochs can no longer save a checkpoint. A shard that has not heard of the new epoch may still take an old writer's change; its position is lower or equal, so that is harmless.
+- `state()` must not return before the older epochs can no longer save a checkpoint. A shard that has not heard of the new epoch may still take an old writer's changes. That is harmless, since both writers send the same live changes in the same order.
 - The state is small, but for the definitions and up to 10,000 keys a table. Keep those as rows of a system table.
 - Save the news of a table (`define`, `suspend`, `drop`) in one step with its checkpoint. Otherwise a crash in between can leave a notice that the next capture does not know of.
 - After a restore or forced recovery of Braid, the checkpoint may be newer than some shard's data. Treat every such loss as a lost history, and take the next generation from the epoch, so that it never goes back.
