@@ -280,7 +280,7 @@ Changes that are not listed are mechanical or stricter.
 | Test | Change | As strict? |
 | --- | --- | --- |
 | `SimTeam` | A worker with own cursors joins again after `NOT_FOUND`. In seed 2400246 at 4c6e8a3a a rollback took the group, both workers ended so, and nobody was left to bring the database's lost cursor. | Yes. The rule that the team must be told is unchanged. |
-| `ExpiryTest.norIfItsTrimCouldNotWaitForANote` | Its story now passes, as `norIfItIsTrimmedOnFullDisks`. The test that is expected to fail has disks that stay full, and a power cut. | Yes. The new one also demands that an earlier cursor expires. |
+| `ExpiryTest.aChangeOfAPartitionThatHasLeftExpiresNoCursorThoughItIsTrimmedInHaste` | Its story now passes, as `norIfItIsTrimmedOnFullDisks`. The test that is expected to fail has disks that stay full, and a power cut. | Yes. The new one also demands that an earlier cursor expires. |
 | `StandingGroup` | A coordinator may also call a checkpoint expired once a leader has trimmed a later change of the feed. In seed 2001970 it had, and a read was still served for under 400 ms. | Yes. A change after the checkpoint must really have been trimmed. |
 
 ## Review of 0.6.1

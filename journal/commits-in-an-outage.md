@@ -25,4 +25,4 @@ But `committed()` would then go back, and librdkafka, which does not commit an o
 
 **More witnesses.** Before a node sends records, it now tells three other nodes of their offsets, and waits for the first answer or 100 ms (`Deliveries.tellWitnesses`). One of them outlives it and any two others.
 An offset that no fetch has reached is refused as before. With over three nodes, each fetch with records costs three messages and a round trip, which was not measured. The offsets take up to another sixtieth of the heap.
-`KafkaStartsTest.soDoesOneWhoseOwnNodeHasDiedToo` shows it for Java's client. A guarded member still waits, as it did in 0.6.0: only its unbroken connection shows that it got what it was sent. `evenIfItIsGuarded` is expected to fail.
+`KafkaStartsTest.soDoesOneWhoseOwnNodeHasDiedToo` shows it for Java's client. A guarded member still waits, as it did in 0.6.0: only its unbroken connection shows that it got what it was sent. `checkedClientCommitsThoughItsNodeDiesWithAShardsMajority` is expected to fail.

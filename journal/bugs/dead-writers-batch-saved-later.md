@@ -21,5 +21,5 @@ waits over 0.5 s on its way. After a writer has failed some writes, its next one
 
 **Test.** `LateWritesTest`: `aDeadWritersBatchThatWaitsInAProxyIsNotSavedBehindItsSuccessors`, and the cases with an idempotent producer.
 
-**The longer bound of a slow link stays.** A build that never lengthens a copy's life saved nothing from such a writer in 60 s: neither in `norIsThatOfADeadWriterWhoseLinkWasSlow`, nor in
+**The longer bound of a slow link stays.** A build that never lengthens a copy's life saved nothing from such a writer in 60 s: neither in `aDeadWritersBatchIsNotSavedAfterItsSuccessorsThoughItsLinkWasSlow`, nor in
 `aWriterWhoseBatchesTakeLongerThanTheirLifeStillGetsThrough`, with a delay of 0.3 s. By the argument above, the bound cannot be below the delay at which live writers are served. A lower cap than 32 s only moves that limit.

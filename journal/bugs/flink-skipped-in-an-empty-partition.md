@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `FlinkTest.aJobThatResumesSkipsNothingInAPartitionThatWasEmpty`. `norDoesOneWithTheDefaultStart` is expected to fail.
+**Test.** `FlinkTest.aJobThatResumesSkipsNothingInAPartitionThatWasEmpty`. `aJobWithTheDefaultStartSkipsNothingInAPartitionThatWasEmpty` is expected to fail.
 
 **On Apache Kafka 4.4** the same job also got none of the 100 records, and no error (one run). To refuse it, Braid would have to refuse `earliest` to every new job that reuses a group's name.

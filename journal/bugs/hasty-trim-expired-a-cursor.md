@@ -9,4 +9,4 @@ A test shows that on full disks. That the seed's note was missing too is inferre
 
 **Fix.** None was tried. A trim that waits longer lets the disk fill.
 
-**Test.** `ExpiryTest.norIfItsTrimCouldNotWaitForANote`, which is expected to fail.
+**Test.** `ExpiryTest.aChangeOfAPartitionThatHasLeftExpiresNoCursorThoughItIsTrimmedInHaste`, which is expected to fail.

@@ -14,7 +14,7 @@
 Now a file whose noted ending lies ahead of the clock counts as ended when the node finds it (`Inventory`). That age is never too high.
 `RetentionTest.filesThatEndedBeforeTheClockWasSavedAgeFromTheRestart` failed without it. On real nodes that were given back an older `clock` file, the change went after 13 s, and after 67 s before.
 
-**Left.** The correction is in memory, so a further restart before the trim starts that file's age again. `LostRunningTimeTest.alsoAfterASecondRestart` is expected to fail. Neither of these was built:
+**Left.** The correction is in memory, so a further restart before the trim starts that file's age again. `LostRunningTimeTest.aFileThatEndedAtAPowerCutIsTrimmedInTimeAfterASecondRestart` is expected to fail. Neither of these was built:
 
 | Design | Why not |
 | --- | --- |

@@ -15,4 +15,4 @@ A second reader has checked this argument against the rules of elections.
 **Test.** `PinnedTablesTest.aRecordThatARecoveryKeepsIsReadAtItsAcknowledgedOffset`, which was expected to fail.
 
 **Left.** A survivor that has restarted does not know whether it led, or whether its disk is old and it has since voted for a log without that record. Then a consumer may have read another record at that offset, and must be refused. The disk is the same in both runs.
-`alsoIfTheSurvivorHasRestarted` is expected to fail.
+`aKeptRecordKeepsItsOffsetThoughTheSurvivorHasRestarted` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Open.** Other writers of a reserved key still wait, as does all that is in the same batch or behind it. [No way](../late-parts.md) avoids that and keeps batches whole and keys in order.
 
-**Tests.** `IntakeOutagesTest`: `norDoAnotherProducersRecordsWithoutAKey` failed before. `norDoesAKeyThatTheIntakeHadUnderWay` is expected to fail.
+**Tests.** `IntakeOutagesTest`: `norDoAnotherProducersRecordsWithoutAKey` failed before. `aKeyThatAnIntakeHadUnderWayDoesNotWaitForItsShard` is expected to fail.

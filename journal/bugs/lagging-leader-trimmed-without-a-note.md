@@ -16,4 +16,4 @@ The first build chose the trim before the refresh, so a follower's wish that cam
 But `PruningTest.aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged` needs shards that trim while their nodes get no news. With the news kept from just one node that leads nothing, the reader simply got its change, and the test showed nothing.
 That test guards against a skip, and this bug is only a needless error, so the attempt waits for another way to stage it. It also stops a node's trims whenever its refresh fails.
 
-**Test.** `StaleTrimNoteTest.alsoIfTheShardsLeaderHasNotHeardOfThatMove`, which is expected to fail. The case before it is the same without the lag, and passes.
+**Test.** `StaleTrimNoteTest.anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove`, which is expected to fail. The case before it is the same without the lag, and passes.

@@ -27,4 +27,4 @@ But any group with its own cursors that was made anew for a lost one took the sa
 **Test.** Three cases of `NewGroupsTest` failed without the fix. Both scripts now get `CURSOR_UNSAFE`, and after the command the worker went on.
 `GroupSetbacks` allowed that error, with no lost drop, only for an age under a wrong clock. It now allows it for `latest` and any age, and requires that a resume then gives all that is owed.
 
-**Still open.** The needless refusal is a known issue. `NewGroupsTest.soDoesOneAtTheLatestWhoseGroupLostNothing` is expected to fail.
+**Still open.** The needless refusal is a known issue. `NewGroupsTest.aWorkerWithOwnCursorsAtTheLatestGoesOnIfItsGroupLostNothing` is expected to fail.

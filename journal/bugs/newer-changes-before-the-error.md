@@ -23,4 +23,4 @@ Only a lease from the catalog would stop it, and then a catalog that is down wou
 
 **Cost.** One message to each node for each command, and a wait for one that falls silent just then. A node's streams wait until it has the record.
 
-**Tests.** `LostReadersTest`, and for the rest its `norFromAReplicaSetThatIsStillCutOff`. That test had been deleted once the command refused while the operator reaches a silent node. It still fails if the operator does not (JN3).
+**Tests.** `LostReadersTest`, and for the rest its `aReaderOfALostChangeGetsNothingNewerFromAReplicaSetThatIsStillCutOff`. That test had been deleted once the command refused while the operator reaches a silent node. It still fails if the operator does not (JN3).

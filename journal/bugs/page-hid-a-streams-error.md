@@ -17,6 +17,6 @@ The library's workers keep their subscriptions, and one's refusal ends them all.
 
 **Later (DC42, EA12).** The coordinator then looked for expiries in the background, so pages that were full at once hid one for up to 2 s. Each page now asks its shards how far they have trimmed (`ExpiryWatch.confirm`).
 That costs a round trip for each page, and 130 ms once in an outage. `soHasAPageThatIsFullAtOnce` was expected to fail, and passes.
-A shard that takes longer is still asked only in the background. It cannot be told from one that is down, which must delay no page of other streams. `evenIfThatStreamsShardSeemsToBeDown` is expected to fail.
+A shard that takes longer is still asked only in the background. It cannot be told from one that is down, which must delay no page of other streams. `anExpiryComesBeforeOtherStreamsPagesThoughItsShardSeemsToBeDown` is expected to fail.
 
 **What failed.** A build that waits 480 ms for a shard, and 3 s for its check, passed that test. It failed eight cases of `WorkersErrorsTest` in which an outage must delay no page of other streams, and a slower shard would still hide its error.

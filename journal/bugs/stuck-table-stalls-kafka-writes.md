@@ -47,7 +47,7 @@ With the correction, the three floods in a row gave 6.3 s at most, and 54 hang-u
 
 **Test.** `KafkaFloodTest.writesThatWaitForAShardWithoutAMajorityLeaveRoomForOthers` and `andAreSavedOnceWhenItIsBack`. All four cases failed before. They replace the script.
 
-**What is left.** The first seconds, and large requests for the healthy shards of a stuck table. Writes with `acks=0` stay work, since to evict them would lose them (`soDoThoseWithoutAcks`, expected to fail).
+**What is left.** The first seconds, and large requests for the healthy shards of a stuck table. Writes with `acks=0` stay work, since to evict them would lose them (`writesWithoutAcksThatWaitForAShardStallNoOthers`, expected to fail).
 The same holds for the connections of such producers that have exited (DC31, JN36). Memory and sockets are finite, and an outage is not. So a node must in the end drop such records or keep clients out, and it does the second.
 
 **A regression of this fix,** found by its tester: 60 plain producers on heaps of 256 MB saved 386 and 156 records twice in an outage of 43 s. The sweep for stalled clients hung up on them after 30 s, though nobody needed the room.

@@ -117,9 +117,12 @@ public final class Census {
         return report == null ? Losses.NONE : report.losses();
     }
 
-    /** Returns whether a node must keep a left-out replica, for want of a lost file. Its replica of the catalog may wait for any such. */
+    /** Returns whether a node must keep a left-out replica, for want of a lost file. Its replica of the catalog goes last, and so waits for any other. */
     public boolean isStuckAside(int node, int shard) {
-        return lossesOf(node).unsaved().stream().anyMatch(each -> each == shard || shard == Catalog.SHARD);
+        Losses losses = lossesOf(node);
+        return shard == Catalog.SHARD
+                ? !losses.unsaved().isEmpty() || losses.setAside().contains(shard)
+                : losses.unsaved().contains(shard);
     }
 
     public boolean isLed(int shard) {

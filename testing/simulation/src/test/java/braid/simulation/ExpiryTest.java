@@ -98,7 +98,7 @@ class ExpiryTest extends Story {
     }
 
     @ExpectedToFail
-    void norIfItsTrimCouldNotWaitForANote() {
+    void aChangeOfAPartitionThatHasLeftExpiresNoCursorThoughItIsTrimmedInHaste() {
         cluster.createTable("other", 40, "");
         String leaver = keyOfStream(0);
         Cursor cursor = readToEnd(reader(0)).lastCursor();
@@ -145,7 +145,7 @@ class ExpiryTest extends Story {
     }
 
     @ExpectedToFail
-    void alsoIfARestoreFollowsTheTrim() {
+    void aPrefixFeedsCursorOutlivesOtherKeysThoughARestoreFollowsTheirTrim() {
         cluster.createTable("stock", 1, "/");
         cluster.createFeed("mine", List.of("stock"), List.of("mine/"), 1);
         world.await(cluster.operator.writer().put("stock", "mine/1", "read"));

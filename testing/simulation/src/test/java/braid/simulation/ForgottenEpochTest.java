@@ -67,7 +67,7 @@ class ForgottenEpochTest extends Story {
     }
 
     @ExpectedToFail
-    void andAfterMoreThanAShardKeeps() {
+    void anIdleCursorResumesAfterMoreLeadersThanAShardRemembers() {
         ReadOptions resumed = soundCursorBefore(4_200);
 
         assertThat(catchThrowable(() -> read(resumed)))

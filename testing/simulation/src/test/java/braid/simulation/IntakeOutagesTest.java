@@ -130,7 +130,7 @@ final class IntakeOutagesTest extends Story {
     }
 
     @ExpectedToFail
-    void norDoesAKeyThatTheIntakeHadUnderWay() {
+    void aKeyThatAnIntakeHadUnderWayDoesNotWaitForItsShard() {
         cutOnceSavedInPart();
 
         var saved = cluster.operator.writer().put("orders", keyIn(OTHER), "newer");

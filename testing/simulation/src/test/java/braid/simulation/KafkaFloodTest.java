@@ -119,7 +119,7 @@ final class KafkaFloodTest extends Story {
     }
 
     @ExpectedToFail
-    void soDoThoseWithoutAcks() {
+    void writesWithoutAcksThatWaitForAShardStallNoOthers() {
         floodAShardWithoutAMajority(40, 8, 0, LARGE_BYTES);
 
         assertThat(isAWriteToAHealthyShardSaved()).as(ExpectedToFail.SYMPTOM).isTrue();

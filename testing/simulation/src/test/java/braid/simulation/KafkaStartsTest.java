@@ -190,7 +190,7 @@ final class KafkaStartsTest extends KafkaGroupStory {
     }
 
     @ExpectedToFail
-    void evenIfItIsGuarded() {
+    void checkedClientCommitsThoughItsNodeDiesWithAShardsMajority() {
         fetchFiveAndLoseAllReplicas(this::restartNeighbour);
 
         List<Errors> answers = tryCommit(TOPIC, "", 0, 5);

@@ -72,7 +72,7 @@ final class LateWritesTest extends Story {
 
     /** Its earlier copies came late, so it has lengthened their life. */
     @ExpectedToFail
-    void norIsThatOfADeadWriterWhoseLinkWasSlow() {
+    void aDeadWritersBatchIsNotSavedAfterItsSuccessorsThoughItsLinkWasSlow() {
         startCluster(3, 3);
         SimHost host = cluster.newHost("first");
         BraidClient first = cluster.client(host);

@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -49,11 +51,21 @@ final class LeftOutNodesTest extends Story {
         assertThat(cluster.votersOf(0)).as(ExpectedToFail.SYMPTOM).contains(node(1));
     }
 
-    @Test
-    void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo(boolean shardOneIsNotYetCompared) {
+        network.intercept((from, to, envelope, wire) -> {
+            // The message's class is not public.
+            boolean comparesShardOne = from.equals(node(1).name()) && envelope.message().toString().startsWith("ReadTermIds[ofShard=1");
+            if (!(shardOneIsNotYetCompared && comparesShardOne)) {
+                wire.accept(envelope, 0);
+            }
+        });
         cluster.nodes.forEach(SimNode::startIfDown);
         pass(120);
         assertThat(cluster.votersOf(0)).hasSize(3);
+        assertThat(cluster.votersOf(1)).hasSize(shardOneIsNotYetCompared ? 2 : 3);
+        assertThat(cluster.votersOf(Catalog.SHARD)).contains(node(0), node(2));
 
         cutFromPeers(node(1));
         BraidClient rival = clientOfOnly(node(1));
@@ -66,6 +78,7 @@ final class LeftOutNodesTest extends Story {
         world.await(ForcedRecovery.ofShard(clientOfOnly(node(0)).admin(), Catalog.SHARD));
         node(2).restart();
         pass(20);
+        network.intercept(null);
         network.heal();
         pass(60);
 

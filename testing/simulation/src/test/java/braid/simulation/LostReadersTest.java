@@ -57,7 +57,7 @@ final class LostReadersTest extends Story {
 
     /** Its nodes get the same messages as while the others are only down, and must then serve. */
     @ExpectedToFail
-    void norFromAReplicaSetThatIsStillCutOff() {
+    void aReaderOfALostChangeGetsNothingNewerFromAReplicaSetThatIsStillCutOff() {
         LostRead read = new LostRead(this);
         List<SimNode> apart = cluster.replicasOf(2);
         read.loseTheChange();

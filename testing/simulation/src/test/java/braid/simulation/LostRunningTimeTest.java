@@ -33,7 +33,7 @@ final class LostRunningTimeTest extends Story {
     }
 
     @ExpectedToFail
-    void alsoAfterASecondRestart() {
+    void aFileThatEndedAtAPowerCutIsTrimmedInTimeAfterASecondRestart() {
         cutThePower();
         pass(50);
 

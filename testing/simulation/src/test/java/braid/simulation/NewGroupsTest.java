@@ -135,7 +135,7 @@ final class NewGroupsTest extends Story {
     }
 
     @ExpectedToFail
-    void soDoesOneAtTheLatestWhoseGroupLostNothing() {
+    void aWorkerWithOwnCursorsAtTheLatestGoesOnIfItsGroupLostNothing() {
         writeTwice();
         world.await(world.await(client.joinAsync(own(Start.latest()))).leave());
         pass(1);

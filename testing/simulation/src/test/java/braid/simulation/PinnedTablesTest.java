@@ -167,7 +167,7 @@ final class PinnedTablesTest extends Story {
     }
 
     @ExpectedToFail
-    void alsoIfTheSurvivorHasRestarted() {
+    void aKeptRecordKeepsItsOffsetThoughTheSurvivorHasRestarted() {
         assertKeptAtItsOffset(true);
     }
 

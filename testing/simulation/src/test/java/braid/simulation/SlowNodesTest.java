@@ -68,7 +68,7 @@ final class SlowNodesTest extends Story {
 
     /** It learns late that the node is slow. */
     @ExpectedToFail
-    void soDoesOneThatGetsItsCatalogFromTheSlowNode() {
+    void writesGoOnThroughANodeThatGetsItsCatalogFromTheSlowNode() {
         assertThat(callsPastAQueueingLeaderOf(4)).as(ExpectedToFail.SYMPTOM).containsOnly(true);
     }
 

@@ -70,7 +70,7 @@ class StaleTrimNoteTest extends Story {
     }
 
     @ExpectedToFail
-    void alsoIfTheShardsLeaderHasNotHeardOfThatMove() {
+    void anIdleCursorOutlivesATrimByALeaderThatHasNotHeardOfAMove() {
         keepCatalogFrom(List.of(leaderOf(3)));
         trimPastAMove();
 

@@ -41,7 +41,7 @@ final class WorkersErrorsTest extends Story {
     }
 
     @ExpectedToFail
-    void evenIfThatStreamsShardSeemsToBeDown() {
+    void anExpiryComesBeforeOtherStreamsPagesThoughItsShardSeemsToBeDown() {
         assertThat(SimHttp.errorIn(worker.readBesideAnExpiry(1, 110)))
                 .as(ExpectedToFail.SYMPTOM)
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);

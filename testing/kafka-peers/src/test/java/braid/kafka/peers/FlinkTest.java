@@ -93,7 +93,7 @@ class FlinkTest extends Peers {
     }
 
     @Test
-    void norDoesOneWithTheDefaultStart() throws Exception {
+    void aJobWithTheDefaultStartSkipsNothingInAPartitionThatWasEmpty() throws Exception {
         start = OffsetsInitializer.earliest();
         Throwable failure = resumeAfterAnEmptyPartitionHasLostARecord();
         expectToFail(() -> assertThat(failure).isNotNull());
