@@ -1,5 +1,7 @@
 package braid.kafka.peers;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -20,15 +22,16 @@ class CopySignalTest extends Captures {
     /** The heartbeat's own notes are commits, and some cases need Connect to have sent none. */
     private static final String NO_NOTES = "heartbeat.action.query=select 1";
 
-    @Test
-    void copyStaysEqualThroughSignalledSnapshotsOfSomeRowsAndOfOtherTables() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", NO_NOTES})
+    void copyStaysEqualThroughSignalledSnapshotsOfSomeRowsAndOfOtherTables(String setting) throws Exception {
         postgres.execute(TABLES_WITH_SIGNALS);
-        startConnect(NEVER, NO_NOTES);
+        startConnect(NEVER, setting);
         awaitSnapshots(1);
         Program replica = startReplica();
         awaitEqualRows(replica);
 
-        // Connect pauses within this transaction, so it has sent no commit yet.
+        // Connect pauses within this transaction, so without notes it has sent no commit yet.
         postgres.execute(signal("blocking", "public.orders", "select * from orders where id <= 3") + LONG_INSERT);
         int snapshots = 2;
         awaitSnapshots(snapshots);
@@ -67,6 +70,29 @@ class CopySignalTest extends Captures {
         await("the copy's error", () -> !replica.process().isAlive());
         assertThat(replica.output()).contains("may be partial", "Take a new snapshot");
         takeANewSnapshot();
+    }
+
+    /** With the manual's settings, the copy can tell the two apart if Connect has sent a note before its stop. */
+    @Test
+    void copyStaysEqualOrStopsAtABlockingSnapshotAfterARestartOfConnect() throws Exception {
+        postgres.execute(TABLES_WITH_SIGNALS);
+        startConnect(OFTEN);
+        awaitSnapshots(1);
+        Program replica = startReplica();
+        awaitEqualRows(replica);
+        connect.process().destroy();
+        await("Connect's orderly stop", () -> !connect.process().isAlive());
+
+        postgres.execute(signal("blocking", "public.orders", "select * from orders where id <= 3") + LONG_INSERT);
+        startConnect(NEVER);
+        awaitSnapshots(2);
+        postgres.execute("update orders set state = 'new' where id = 1");
+
+        try {
+            awaitEqualRows(replica);
+        } catch (AssertionError unequal) {
+            assertThat(replica.output()).contains("may be partial", "Take a new snapshot");
+        }
     }
 
     @Test
