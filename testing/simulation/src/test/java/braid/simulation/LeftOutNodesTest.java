@@ -1,7 +1,5 @@
 package braid.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
@@ -12,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery has left out nodes 1 and 2, with an acknowledged change in each shard. */
 final class LeftOutNodesTest extends Story {
@@ -56,7 +56,8 @@ final class LeftOutNodesTest extends Story {
     void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo(boolean shardOneIsNotYetCompared) {
         network.intercept((from, to, envelope, wire) -> {
             // The message's class is not public.
-            boolean comparesShardOne = from.equals(node(1).name()) && envelope.message().toString().startsWith("ReadTermIds[ofShard=1");
+            boolean comparesShardOne =
+                    from.equals(node(1).name()) && envelope.message().toString().startsWith("ReadTermIds[ofShard=1");
             if (!(shardOneIsNotYetCompared && comparesShardOne)) {
                 wire.accept(envelope, 0);
             }
