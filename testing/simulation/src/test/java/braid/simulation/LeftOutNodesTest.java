@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery has left out nodes 1 and 2, with an acknowledged change in each shard. */
 final class LeftOutNodesTest extends Story {
@@ -49,11 +51,22 @@ final class LeftOutNodesTest extends Story {
         assertThat(cluster.votersOf(0)).as(ExpectedToFail.SYMPTOM).contains(node(1));
     }
 
-    @Test
-    void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeOfALaterRecoveryThatIsOverruledIsSavedToo(boolean shardOneIsNotYetCompared) {
+        network.intercept((from, to, envelope, wire) -> {
+            // The message's class is not public.
+            boolean comparesShardOne =
+                    from.equals(node(1).name()) && envelope.message().toString().startsWith("ReadTermIds[ofShard=1");
+            if (!(shardOneIsNotYetCompared && comparesShardOne)) {
+                wire.accept(envelope, 0);
+            }
+        });
         cluster.nodes.forEach(SimNode::startIfDown);
         pass(120);
         assertThat(cluster.votersOf(0)).hasSize(3);
+        assertThat(cluster.votersOf(1)).hasSize(shardOneIsNotYetCompared ? 2 : 3);
+        assertThat(cluster.votersOf(Catalog.SHARD)).contains(node(0), node(2));
 
         cutFromPeers(node(1));
         BraidClient rival = clientOfOnly(node(1));
@@ -66,6 +79,7 @@ final class LeftOutNodesTest extends Story {
         world.await(ForcedRecovery.ofShard(clientOfOnly(node(0)).admin(), Catalog.SHARD));
         node(2).restart();
         pass(20);
+        network.intercept(null);
         network.heal();
         pass(60);
 
