@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * A torn write on one voter and a lost disk on another look like two lost disks, so their shard waits for an operator. This one
- * puts the lost disk back, as it was before its first loss. That is one old disk, so the run goes on under all its promises.
+ * puts the lost disk back, as it was when it was last known to be sound. That is one old disk, so the run goes on under all its promises.
  */
 final class DiskReturner {
     private static final long LOOKS_APART_MICROS = 3_000_000;
@@ -28,7 +28,12 @@ final class DiskReturner {
         this.log = log;
     }
 
-    /** Is called before a node's disk is emptied or damaged. */
+    /** Notes that a node's disk has all that it should. The copy that was kept may be from before one of its replicas was made. */
+    void onSound(SimNode node) {
+        disks.computeIfPresent(node, (same, older) -> node.host.disk().copy());
+    }
+
+    /** Is called before a node's disk is emptied, damaged or rolled back, which can take a replica away too. */
     void keepDiskOf(SimNode node) {
         if (disks.putIfAbsent(node, node.host.disk().copy()) == null) {
             watch(node, false);

@@ -223,6 +223,7 @@ final class Faults {
         }
         if (!damageMayBeHidden && unlucky.isRunning() && isWhole()) {
             unlucky = victim;
+            returner.onSound(victim);
         }
         damageMayBeHidden |= kind == Kind.FLIPPED_BIT;
         return unlucky;
@@ -256,7 +257,7 @@ final class Faults {
         String other = cluster.pick(cluster.nodes).name();
         Runnable reconnect = () -> network.heal(host.name());
         boolean mayTear = kinds.contains(Kind.POWER_CUT_IN_MID_JOB) || kinds.contains(Kind.FAILED_SYNC);
-        if (mayTear && (kind == Kind.EMPTY_DISK || kind == Kind.FLIPPED_BIT)) {
+        if (mayTear && (kind == Kind.EMPTY_DISK || kind == Kind.OLD_DISK || kind == Kind.FLIPPED_BIT)) {
             returner.keepDiskOf(node);
         }
         return switch (kind) {
