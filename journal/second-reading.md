@@ -41,6 +41,8 @@ without anyone meaning to. So a reader who wrote none of the fixes compared ever
 | `KafkaWatermarksTest`, `KafkaStartsTest`, `LostGroupsTest`, `KafkaLossesTest`, `LateRetryTest` | Each new answer is demanded exactly, and none may be a wrong number. |
 | `InterruptedSalvageTest`, `SalvageCommandTest`, `OldCursorsTest`, `LostJoinTest`, `PartedLinkTest` | The expected failures became demands. The last two stage their race, where they had replayed a seed. |
 | The audit's librdkafka writer | It stops at its first error, so only `ProducerRecoveryTest` and the simulation show that an old producer stays refused. Every error is still judged. |
+| `SimCluster.datings`, and the Kafka search in `ShardDatesTest` | The checker now also knows the shifts that running nodes have heard of, by which they do answer. A change must still have one time. The search test drops the message that now carries shifts. |
+| `UnevenTrimsTest`, the notice of a trim by age | It demands the new notice, and still that no Kafka consumer is stopped. |
 | `SlowRoundTest` | It allows exactly one finding, that a measurement is old, which is true there. |
 | `SimulationTest`, `UpgradeTest`, `EventfulUpgradeTest` | They have the same hundred seeds, and one more release. |
 | `testing/run` and `.ci/run` | Every class with tests is found, assertions are on, and a JVM that dies fails the run. The formatter, Error Prone and NullAway still decide the result. |
@@ -71,4 +73,4 @@ I did not take out the connector's transform or its heartbeat's note.
 | A start by time under a slow clock | The reason was too strong. The median of the clocks would cure one slow clock, and would follow two fast ones. The page now gives that choice. |
 | kafkajs's retries, backfills, a dead writer's batch, timed-out requests, a worker's late error, short cursors | The reasons hold. |
 | A `put` that replaces a concurrent write, an unusual topic that came first, a removed host's link during a restore | These could be fixed, so they are known issues and not limits. |
-| The race in dating after a shift | It had been seen only in random runs. Two replica sets whose leads differ by 5 s show it at will, in `ShardDatesTest`. |
+| The race in dating after a shift | It had been seen only in random runs. Two replica sets whose leads differ by 5 s showed it at will, in `ShardDatesTest`. It has since been fixed, and that test passes. |

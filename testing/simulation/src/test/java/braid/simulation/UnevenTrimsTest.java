@@ -212,6 +212,15 @@ class UnevenTrimsTest extends Story {
                 .isEqualTo(readToEnd(reader()).changes.stream().skip(20).toList());
     }
 
+    @ExpectedToFail
+    void aKafkaConsumerFromEarliestGetsAllThatASizeLimitHasKept() {
+        List<Write> quiet = floodOneShard();
+        assertThat(consume(owing(changes, Earliest.KEPT), 0, EARLIEST_TIMESTAMP))
+                .isNotEmpty()
+                .as(ExpectedToFail.SYMPTOM)
+                .containsAll(quiet);
+    }
+
     /** With one stream the partition has two shards, and with two it has one. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
