@@ -47,7 +47,7 @@ final class Declaration {
         KafkaGroup before = present != null
                 ? present.kafka()
                 : KafkaGroup.declared(declare.start()).at(coordinator.shard.closedStamp());
-        return GroupRecord.ofKafka(present == null ? owner : present.owner(), Seek.withOffsets(before, starts));
+        return GroupRecord.ofKafka(present == null ? owner : present.owner(), Seek.withOffsets(before, starts)).withSkips(present == null ? List.of() : present.skips());
     }
 
     private static boolean isRepeat(KafkaGroup group, List<KafkaOffset> starts) {

@@ -3,6 +3,7 @@ package braid.group;
 import static braid.group.GroupRecord.NOBODY;
 import static braid.protocol.Arguments.require;
 
+import braid.protocol.GroupProtocol.Skip;
 import braid.group.GroupRecord.FeedName;
 import braid.group.GroupRecord.Seat;
 import braid.model.BraidException;
@@ -130,7 +131,9 @@ final class Edits {
             stops.requireNotStopped(present);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup next = withDoubtEnded(write.value().after(now), now, stamp, retentionMillis);
+        List<Skip> skips = present == null ? List.of() : present.skips();
+        KafkaGroup asked = write.value().withOffsets(Skips.applyTo(write.value().offsets(), skips));
+        KafkaGroup next = withDoubtEnded(asked.after(now), now, stamp, retentionMillis);
         KafkaGroup value = write.evenIfStopped() ? next.withKnownLoss(now.knownLoss()) : stops.cleared(next);
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
@@ -139,7 +142,7 @@ final class Edits {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
         return GroupRecord.ofKafka(
-                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
+                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1)).withSkips(Skips.keptBy(value, skips));
     }
 
     /** A member may bring back a lost topic for as long as what followed the loss is kept. */

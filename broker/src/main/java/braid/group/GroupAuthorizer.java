@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right.Level;
@@ -33,7 +34,7 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
     /** Throws unless the request may be made of the group, which is null if there is none. */
     void check(@Nullable GroupRecord group) {
         boolean manages =
-                request instanceof SeekGroup || request instanceof DropGroup || request instanceof DeclareGroup;
+                request instanceof SeekGroup || request instanceof SkipChange || request instanceof DropGroup || request instanceof DeclareGroup;
         if (token == null
                 || (isOfFrontends() && group != null)
                 || (request instanceof ShowGroup && token.mayEverywhere(Level.SEE))

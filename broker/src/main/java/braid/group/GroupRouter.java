@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.group.CoordinatorProtocol.PeekGroups;
@@ -73,6 +74,7 @@ public final class GroupRouter {
         groups.pass(KeepKafkaGroup.class);
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
+        groups.passAndMeasure(SkipChange.class);
         groups.passAndMeasure(DeclareGroup.class);
         groups.passAndMeasure(DropGroup.class);
         context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));

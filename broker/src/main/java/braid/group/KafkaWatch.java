@@ -41,7 +41,7 @@ final class KafkaWatch {
     /** The new revision makes a frontend that remembers the members read the group again. */
     static GroupRecord emptied(GroupRecord group) {
         KafkaGroup kafka = group.kafka();
-        return GroupRecord.ofKafka(group.owner(), kafka.next(List.of(), kafka.offsets()));
+        return GroupRecord.ofKafka(group.owner(), kafka.next(List.of(), kafka.offsets())).withSkips(group.skips());
     }
 
     private static long sessionOf(KafkaMember member) {

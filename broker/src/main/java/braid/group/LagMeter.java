@@ -121,7 +121,7 @@ final class LagMeter {
         return clocksCompared
                 .thenCompose(now -> measureFrom(
                         status.streams(), new ArrayList<>(), context.loop().nowMicros() + PATIENCE_MICROS))
-                .thenApply(streams -> new GroupStatus(status.group(), streams));
+                .thenApply(streams -> status.with(streams));
     }
 
     /** Takes the streams in steps, a turn of the loop apart, since each costs time and memory for each of its tables. */

@@ -80,7 +80,7 @@ final class LostCheckpoints {
                     .exceptionally(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE) ? MARK : stream.lag())
                     .thenAccept(lag -> marked.add(stream.with(lag)));
         }
-        return all.thenApply(done -> new GroupStatus(group.group(), marked));
+        return all.thenApply(done -> group.with(marked));
     }
 
     private CompletableFuture<Lag> lagOf(StreamStatus stream) {

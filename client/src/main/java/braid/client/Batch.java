@@ -60,7 +60,7 @@ public final class Batch implements Iterable<Change> {
     /** Returns the changes as objects, which may be kept and passed to other threads. */
     public List<Change> changes() {
         List<Change> changes = new ArrayList<>();
-        Scan own = scan.with(new PageReader()).open(stream, page, after);
+        Scan own = scan.with(new PageReader()).open(stream, page, after, skipped());
         while (own.next()) {
             changes.add(own.toChange());
         }
@@ -74,12 +74,17 @@ public final class Batch implements Iterable<Change> {
 
     /** Returns the changes without allocating for each. Only for the thread that polls. */
     public Scan scan() {
-        return scan.open(stream, page, after);
+        return scan.open(stream, page, after, skipped());
     }
 
     /** Scans from a position within the batch, in a buffer that the readers of one thread can share. */
     public Scan scan(PageReader shared, Position from) {
-        return scan.with(shared).open(stream, page, from);
+        return scan.with(shared).open(stream, page, from, skipped());
+    }
+
+    /** Returns the positions that the batch leaves out, since its group skips them. A skip can come while a worker has the batch in hand. */
+    public List<Position> skipped() {
+        return scan.skipsIn(page);
     }
 
     /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */
@@ -96,16 +101,20 @@ public final class Batch implements Iterable<Change> {
         return holdsStream() ? page.from() : page.to();
     }
 
-    /** Decompresses the page only if the position may lie inside it. */
     boolean hasChangeAfter(Position position) {
+        return hasChangeAfter(position, skipped());
+    }
+
+    /** Decompresses the page only if the position, or one to leave out, may lie inside it. */
+    boolean hasChangeAfter(Position position, List<Position> leftOut) {
         if (page.changes() == 0 || !position.isBefore(page.to())) {
             return false;
         }
         // A run that crosses the page's start comes whole, and a prefix feed may keep only its part before there.
         boolean startsInRun = !scan.feed().prefixes().isEmpty()
                 && page.from().completeStamp() < page.from().stamp();
-        return (!startsInRun && !page.from().isBefore(position))
-                || scan.with(new PageReader()).open(stream, page, position).next();
+        return (!startsInRun && leftOut.isEmpty() && !page.from().isBefore(position))
+                || scan.with(new PageReader()).open(stream, page, position, leftOut).next();
     }
 
     boolean holdsStream() {

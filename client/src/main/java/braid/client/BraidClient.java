@@ -140,6 +140,16 @@ public final class BraidClient implements AutoCloseable {
         return nodes.loop;
     }
 
+    /** Gives the outcome of work that would wait for ever, or {@code TIMED_OUT} once the client's timeout is over. */
+    <T extends @Nullable Object> CompletableFuture<T> inTime(CompletableFuture<T> work, String problem) {
+        return gate.submit(() -> {
+            CompletableFuture<T> result = work.copy();
+            Loop.Timer timer = nodes.loop.schedule(
+                    timeoutMicros, () -> result.completeExceptionally(new BraidException(ErrorCode.TIMED_OUT, problem)));
+            return result.whenComplete((value, failure) -> timer.cancel());
+        });
+    }
+
     /** Returns when a call that begins now times out, by the loop's clock. */
     long deadlineMicros() {
         return nodes.loop.nowMicros() + nodes.timeoutMicros;

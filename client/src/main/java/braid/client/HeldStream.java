@@ -1,5 +1,6 @@
 package braid.client;
 
+import java.util.List;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Position;
@@ -39,6 +40,10 @@ final class HeldStream {
     private @Nullable Cursor delivered;
     private @Nullable Cursor done;
     private @Nullable Batch lastWithChanges;
+    
+    /** The one before that, while it is not done. A skip may empty the last, which then says nothing of those before it. */
+    private @Nullable Batch earlierWithChanges;
+
     private long busyThrough = -1;
 
     HeldStream(Grant grant) {
@@ -53,8 +58,11 @@ final class HeldStream {
 
     void onDelivered(Batch batch) {
         if (!batch.isEmpty()) {
+            earlierWithChanges = lastWithChanges == null || isDoneThrough(lastWithChanges.cursor()) ? null : lastWithChanges;
             lastWithChanges = batch;
             busyThrough = batch.end().stamp();
+        } else if (!batch.skipped().isEmpty()) {
+            busyThrough = batch.end().stamp(); // The checkpoint must pass the skipped change, or it would expire with it.
         }
         delivered = batch.cursor();
         isUnconfirmed = false;
@@ -107,7 +115,10 @@ final class HeldStream {
 
     /** Once the last change is done, so are the empty batches after it, without the consumer having to save them. */
     private @Nullable Cursor progress() {
-        if (done != null && (lastWithChanges == null || !lastWithChanges.hasChangeAfter(done.position()))) {
+        if (done != null
+                && (lastWithChanges == null || !lastWithChanges.hasChangeAfter(done.position()))
+                && (earlierWithChanges == null || !earlierWithChanges.hasChangeAfter(done.position(), List.of()))) {
+            earlierWithChanges = null;
             lastWithChanges = null;
             done = delivered;
         }

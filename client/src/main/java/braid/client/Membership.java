@@ -220,6 +220,7 @@ final class Membership {
         }
         revision = synced.revision();
         logEnd = synced.logEnd();
+        intake.scan.setSkips(synced.skips());
         boolean hadLease = hasLease();
         boolean news = holdings.apply(synced) || synced.recoveries() != recoveries;
         recoveries = synced.recoveries();

@@ -1,5 +1,6 @@
 package braid.client;
 
+import java.util.List;
 import braid.model.ChangeDates;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
@@ -20,6 +21,8 @@ public final class Scan {
     private final Feed feed;
     private final boolean firstLayout;
     private volatile Dates dates = Dates.NONE;
+    private volatile List<Cursor> skips = List.of();
+    private List<Position> leftOut = List.of();
     private ChangeDates datesOfPage = ChangeDates.NONE;
     private Table table;
     private int stream;
@@ -45,11 +48,28 @@ public final class Scan {
         dates = latest;
     }
 
+    void setSkips(List<Cursor> changes) {
+        skips = List.copyOf(changes);
+    }
+
+    /** Returns the positions of a page's changes that the reader's group skips. */
+    List<Position> skipsIn(Page page) {
+        List<Cursor> all = skips;
+        return all.isEmpty()
+                ? List.of()
+                : all.stream()
+                        .filter(skip -> skip.feedIdentity() == feed.identity() && skip.recoveries() == page.lineage().recoveries())
+                        .map(Cursor::position)
+                        .filter(at -> page.from().isBefore(at) && !page.to().isBefore(at))
+                        .toList();
+    }
+
     Cursor cursorAt(int ofStream, Position position, Lineage ofHistory) {
         return new Cursor(feed.identity(), ofStream, position, ofHistory, firstLayout);
     }
 
-    Scan open(int ofStream, Page page, Position after) {
+    Scan open(int ofStream, Page page, Position after, List<Position> skipped) {
+        leftOut = skipped;
         datesOfPage = page.dates();
         stream = ofStream;
         lineage = page.lineage();
@@ -59,7 +79,12 @@ public final class Scan {
 
     /** Moves to the next change, or returns false after the last. */
     public boolean next() {
-        return changes.next();
+        while (changes.next()) {
+            if (leftOut.isEmpty() || !leftOut.contains(changes.position())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the key, value and headers, as places in an array. */

@@ -19,7 +19,7 @@ class HeldStreamsTest {
     @Test
     void aStreamReportsItsArrivalWhileItWaitsSoThatACycleCannotDeadlock() {
         HeldStreams holdings = new HeldStreams(2);
-        holdings.apply(new Synced(1, List.of(grant(0)), 2, false, true, new LogEnd(1, 1), 0, 2_000, List.of(), 0));
+        holdings.apply(new Synced(1, List.of(grant(0)), 2, false, true, new LogEnd(1, 1), 0, 2_000, List.of(), 0, List.of()));
         holdings.onOpened(holdings.nextChore().holding(), null, grant(0).start(), false);
         Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), Lineage.NONE);
 

@@ -66,7 +66,7 @@ final class Rights {
         forUsersOfGroups(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
         forUsersOfGroups(GroupProtocol.KeepKafkaGroup.class, GroupProtocol.DropGroup.class);
         forUsersOfGroups(KafkaChecks.DrawLine.class);
-        forUsersOfGroups(GroupProtocol.DeclareGroup.class);
+        forUsersOfGroups(GroupProtocol.DeclareGroup.class, GroupProtocol.SkipChange.class);
         byName(GroupProtocol.SeekGroup.class, (token, asked) -> {
             requireUserOfGroups(token);
             asked.offsets().forEach(offset -> require(token, Level.READ, offset.feed()));

@@ -204,9 +204,9 @@ final class GroupDoctor {
                     + (retired ? "; a retired stream must be read to its end." : ".");
         }
         return "Find what slows " + named("worker", workersOf(streams))
-                + ". If it fails on one change, stop the workers and step over that with 'braid group seek "
+                + ". If it fails on one change, step over that with 'braid group skip "
                 + shellWord(name)
-                + (isKafka() ? " --stream N --offset NEXT'" : " --to CURSOR'")
+                + (isKafka() ? " --stream N --offset OFFSET'" : " --change CURSOR'")
                 + (isKafka()
                         ? ". If it is the load, add consumers, up to one for each partition. A resize does not change a topic:"
                                 + " for more partitions, make another feed over the same tables with 'braid feed create'."

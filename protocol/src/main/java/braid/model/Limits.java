@@ -17,6 +17,9 @@ public final class Limits {
     public static final int PARTITIONS = 1 << 23;
     public static final int STREAMS = 4096;
     public static final int GROUP_NAME_CHARS = 255;
+    /** The most skips that one group keeps. */
+    public static final int SKIPS = 100;
+
     /** Tables ever created in one cluster. */
     public static final int TABLES = 65_534;
 

@@ -6,6 +6,8 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import braid.client.SkipOptions;
+import braid.json.SkipView;
 import braid.client.Admin;
 import braid.client.SeekOptions;
 import braid.json.Declarations;
@@ -46,6 +48,7 @@ final class AdminRoutes {
         routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
         routes.add(POST, "/v1/groups/{group}/declare", AdminRoutes::declare);
         routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
+        routes.add(POST, "/v1/groups/{group}/skip", AdminRoutes::skip);
     }
 
     private static void showStatus(Exchange exchange) {
@@ -188,6 +191,17 @@ final class AdminRoutes {
                 body.optionalNumber("stream").orElse(null),
                 body.optionalText("feed").orElse(null));
         exchange.reply(OK, SeekView.run(exchange.groups(), exchange.name(), options, !body.flag("preview")));
+    }
+
+    private static void skip(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "change", "stream", "offset", "feed", "dead_letters", "preview");
+        SkipOptions options = SkipView.options(
+                body.optionalText("change").orElse(null),
+                body.optionalNumber("stream").orElse(null),
+                body.optionalLong("offset").orElse(null),
+                body.optionalText("feed").orElse(null),
+                body.optionalText("dead_letters").orElse(null));
+        exchange.reply(OK, SkipView.run(exchange.groups(), exchange.name(), options, !body.flag("preview")));
     }
 
     private static int streams(Body body) {

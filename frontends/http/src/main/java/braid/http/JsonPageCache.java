@@ -1,5 +1,6 @@
 package braid.http;
 
+import java.util.List;
 import braid.client.Batch;
 import braid.client.Scan;
 import braid.host.Loop;
@@ -36,7 +37,7 @@ final class JsonPageCache {
     record Excerpt(SharedText text, int changes, Cursor last, boolean endsPage) {}
 
     private record Key(
-            Position after, Cursor pageEnd, Lineage lineage, long most, Query.Format format, StreamFinder streams) {}
+            Position after, Cursor pageEnd, Lineage lineage, long most, Query.Format format, StreamFinder streams, List<Position> skipped) {}
 
     private final FrontendContext context;
     private final Loop loop;
@@ -67,7 +68,7 @@ final class JsonPageCache {
         if (changes == 0) {
             return null;
         }
-        Key key = new Key(after, batch.cursor(), page.lineage(), Math.min(most, changes), format, streams);
+        Key key = new Key(after, batch.cursor(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
         Excerpt known = young.getOrDefault(key, old.get(key));
         return known != null ? known : make(batch, key);
     }
@@ -98,7 +99,7 @@ final class JsonPageCache {
             out = new ByteArrayOutputStream(); // Gives up the room that a large change took.
         }
         if (more) {
-            cutAt = new Key(cursor.position(), key.pageEnd, key.lineage, key.most, key.format, key.streams);
+            cutAt = new Key(cursor.position(), key.pageEnd, key.lineage, key.most, key.format, key.streams, key.skipped);
             rest = change;
         }
         keep(key, made);

@@ -64,7 +64,9 @@ public final class Campaign {
                 RivalPartitioners.run(seed, story);
             } else if (seed % SEEDS_PER_SERIES == 3) {
                 OldDisks.run(seed, story);
-            }
+            } else {
+ BadChanges.run(seed, story);
+ }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {
             failed(new Failure(seed, cause));
