@@ -13,7 +13,7 @@ final class BadChangesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void noGroupSkipsWhenOnlyItsOwnShardIsRecovered(long seed) {
+    void groupsPassOverBadChangesAndNoOthers(long seed) {
         assertThatCode(() -> BadChanges.run(seed, line -> {})).doesNotThrowAnyException();
     }
 }
