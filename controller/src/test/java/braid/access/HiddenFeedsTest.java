@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.protocol.GroupProtocol.Skip;
+import braid.protocol.GroupProtocol.SkipChange;
+import braid.model.Cursor;
 import braid.client.BraidClient;
 import braid.client.Start;
 import braid.config.NodeConfig;
@@ -125,6 +128,19 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(colleague.groups().show("own"))).isTrue();
         assertThat(isForbidden(colleague.groups().drop("own"))).isTrue();
         assertThat(world.await(colleague.groups().list())).isEmpty();
+    }
+
+    @Test
+    void onlyAnOwnersReaderOfTheFeedOrAnAdminSkipsInAGroup() {
+        BraidClient owner = holderOf("a", "team", Level.READ, "wages");
+        Cursor at = world.await(owner.groups().checkpoints("own", "wages", Start.earliest())).get(0);
+        SkipChange preview = new SkipChange("own", new Skip("wages", at, "", null), true, GroupTicket.NONE);
+
+        assertThat(isForbidden(holderOf("b", "team", Level.READ, "orders").call(preview))).isTrue();
+        assertThat(isForbidden(holderOf("c", "rival", Level.READ, "wages").call(preview))).isTrue();
+        assertThat(isForbidden(holderOf("d", "monitor", Level.SEE, "*").call(preview))).isTrue();
+        world.await(owner.call(preview));
+        world.await(admin.call(preview));
     }
 
     @Test

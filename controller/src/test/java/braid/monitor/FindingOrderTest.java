@@ -28,7 +28,7 @@ final class FindingOrderTest {
                         tuple("group search", Ailment.GROUP_BEHIND),
                         tuple("group archive", Ailment.GROUP_EXPIRED),
                         tuple("group backfill", Ailment.GROUP_BEHIND));
-        assertThat(findings.get(0).remedy()).contains("braid group seek search --to CURSOR");
+        assertThat(findings.get(0).remedy()).contains("braid group skip search --change CURSOR");
     }
 
     private static void abandon(Ward ward, String group) {
