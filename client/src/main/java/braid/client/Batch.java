@@ -1,5 +1,6 @@
 package braid.client;
 
+import java.util.stream.Stream;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Page;
@@ -18,6 +19,9 @@ public final class Batch implements Iterable<Change> {
     private final Position after;
     private final Page page;
     private boolean handOffSeen;
+
+    /** Only grows: the group forgets a skip that it has passed, and the worker may still go through this batch again. */
+    private List<Position> skipped = List.of();
 
     Batch(Scan scan, int stream, long epoch, Position after, Page page) {
         this.scan = scan;
@@ -83,8 +87,12 @@ public final class Batch implements Iterable<Change> {
     }
 
     /** Returns the positions that the batch leaves out, since its group skips them. A skip can come while a worker has the batch in hand. */
-    public List<Position> skipped() {
-        return scan.skipsIn(page);
+    public synchronized List<Position> skipped() {
+        List<Position> now = scan.skipsIn(page);
+        if (!skipped.containsAll(now)) {
+            skipped = Stream.concat(skipped.stream(), now.stream()).distinct().toList();
+        }
+        return skipped;
     }
 
     /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */

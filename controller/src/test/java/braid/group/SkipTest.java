@@ -125,6 +125,7 @@ class SkipTest {
     void skippingAllOfTheLastBatchDoesNotMakeAnEarlierOneDone() {
         GroupWorker worker = rig.world.await(
                 rig.client.joinAsync(GroupOptions.of("search", Rig.FEED).manualProgress()));
+        assertThat(worker.poll()).as("the poll that opens the streams").isNull();
         assertThat(drain(worker)).hasSize(200);
         rig.world.await(rig.client.writer().put("orders", "last", "bad"));
         skip("search", of(drain(worker).get(0)));

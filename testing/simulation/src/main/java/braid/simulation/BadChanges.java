@@ -57,7 +57,8 @@ final class BadChanges {
         cluster.createTable(DEAD_LETTERS, 3, "");
         cluster.await("the cluster to form", cluster::isHealthy, cluster::toString);
         Feed feed = world.await(cluster.operator.describe(FEED));
-        BraidClient application = cluster.client(cluster.newHost("application"));
+        SimHost machine = cluster.newHost("application");
+ BraidClient application = cluster.client(machine);
         while (values.size() < WRITES) {
             values.add((random.nextInt(30) == 0 ? "bad" : "") + values.size());
         }
@@ -70,7 +71,7 @@ final class BadChanges {
                 var unused = application.writer().put(FEED, FailingTeam.keyOf(number), values.get(number));
             });
         }
-        Faults faults = new Faults(cluster, false, new ArrayList<SimHost>(), log);
+        Faults faults = new Faults(cluster, false, List.of(machine), log);
         faults.spareTheDisks();
         Operator operator = new Operator(cluster, feed, log);
         scatter(cluster.pick(List.of(0, 3, 10)), faults::strike);
