@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.Skip;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.Feed;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     the whole feed
  * @param epochFloor null unless a worker has asked for higher epochs than the shard's stamps give
  * @param awaitsFeed whether the shards of its feed may still stamp below the moment when it was made. See {@link Losses#closeFeed}
+ * @param skips oldest first, and perhaps no longer in force. See {@link Skips}
  */
 record GroupRecord(
         Kind kind,
@@ -41,7 +43,7 @@ record GroupRecord(
         KafkaGroup kafka,
         @Nullable UncommittedWork uncommitted,
         @Nullable EpochFloor epochFloor,
-        boolean awaitsFeed) {
+        boolean awaitsFeed, List<Skip> skips) {
     static final long NOBODY = 0;
 
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
@@ -115,7 +117,7 @@ record GroupRecord(
             List<Member> members,
             List<Seat> seats,
             KafkaGroup kafka) {
-        this(kind, owner, feed, start, members, seats, kafka, null, null, false);
+        this(kind, owner, feed, start, members, seats, kafka, null, null, false, List.of());
     }
 
     @Override
@@ -126,11 +128,11 @@ record GroupRecord(
     GroupRecord with(UncommittedWork work) {
         return work.equals(uncommitted())
                 ? this
-                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor, awaitsFeed);
+                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor, awaitsFeed, skips);
     }
 
     GroupRecord awaitingFeed(boolean awaits) {
-        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaits);
+        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaits, skips);
     }
 
     /** Makes all grants from a stamp on have at least an epoch. */
@@ -146,8 +148,7 @@ record GroupRecord(
                         seats,
                         kafka,
                         uncommitted,
-                        new EpochFloor(stamp, epoch),
-                        awaitsFeed);
+                        new EpochFloor(stamp, epoch), awaitsFeed, skips);
     }
 
     long epochAt(long stamp) {
@@ -160,16 +161,20 @@ record GroupRecord(
     }
 
     GroupRecord withMembers(List<Member> others) {
-        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed)
+        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips)
                 .with(uncommitted().ofOnly(others));
     }
 
     GroupRecord withOwner(String other) {
-        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+    }
+
+    GroupRecord withSkips(List<Skip> others) {
+        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, others);
     }
 
     GroupRecord withSeats(List<Seat> others) {
-        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
@@ -183,7 +188,7 @@ record GroupRecord(
 
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
-        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns {@link Located#trimmedThrough} of the group's start, for as long as any stream is reading from the earliest. */
@@ -201,7 +206,7 @@ record GroupRecord(
 
     GroupRecord withTrimmedThrough(long stamp) {
         Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
-        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     @Nullable

@@ -54,7 +54,7 @@ final class Replies {
                 recoveries,
                 joined == null ? 0 : joined.sessionMillis(),
                 List.of(),
-                stored.trimmedThroughMillis(dates));
+                stored.trimmedThroughMillis(dates), Skips.changesToLeaveOut(stored, recoveries));
     }
 
     /** Returns whether a reply would tell a worker something that its request shows it does not know. */

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -129,6 +130,10 @@ final class Requests {
         } else if (request instanceof DeclareGroup declare) {
             return learnOfAcceptance(coordinator.ticket())
                     .thenCompose(fresh -> declare(coordinators.of(shards.led(shard.id()), name), declare, permit));
+        } else if (request instanceof SkipChange skip) {
+            // The change may be of a stream that a resize has just made.
+            return context.catalog().refresh().exceptionally(down -> null)
+                    .thenCompose(fresh -> skip(coordinators.of(shards.led(shard.id()), name), skip, permit));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
@@ -219,7 +224,7 @@ final class Requests {
                             IntStream.range(0, group.seats().size())
                                     .mapToObj(group::checkpoint)
                                     .toList(),
-                            group.trimmedThroughMillis(context.catalog().dates()));
+                            group.trimmedThroughMillis(context.catalog().dates()), Skips.changesToLeaveOut(group, context.catalog().recoveries().size()));
                 });
     }
 
@@ -271,6 +276,18 @@ final class Requests {
             coordinator.admitOnce(repeat ? coordinator.ticket() : seek.ticket());
             return repeat ? before : after;
         });
+    }
+
+    private CompletableFuture<GroupStatus> skip(Coordinator coordinator, SkipChange skip, GroupAuthorizer permit) {
+        return manage(
+                        coordinator,
+                        permit,
+                        group -> {
+                            coordinator.stops.requireNotStopped(group);
+                            return Skips.add(Edits.existing(group, skip.group()), skip.group(), skip.skip(), context.catalog());
+                        },
+                        (before, after) -> skip.preview() ? before : coordinator.ifInTime(skip.ticket(), before, after))
+                .whenComplete((status, failure) -> coordinator.askForReports()); // The answers tell the workers.
     }
 
     private CompletableFuture<GroupStatus> declare(

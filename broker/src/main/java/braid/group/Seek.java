@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Seek {
     private Seek() {}
 
+    /** Forgets the skips that the group has passed, before the move or by it. */
     static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
+        return Skips.withoutPassed(move(present == null ? null : Skips.withoutPassed(present, catalog), seek, catalog), catalog);
+    }
+
+    private static GroupRecord move(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
         StopRule stops = new StopRule(catalog, seek.group());
         boolean movesNoCursor = seek.all() == null && seek.cursors().isEmpty();
         if (present != null

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.protocol.GroupProtocol.Skip;
 import braid.catalog.Catalog;
 import braid.model.Cursor;
 import braid.model.Feed;
@@ -41,12 +42,13 @@ final class Statuses {
 
     static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
         boolean stopped = new StopRule(catalog, name).isStopped(stored);
+        List<Skip> skips = Skips.inForce(stored, catalog.recoveries().size());
         if (stored.kind() == Kind.KAFKA) {
             return new GroupStatus(
                     stored.summary(name).withStopped(stopped),
                     ofKafka(stored.kafka(), stopped, catalog).stream()
                             .map(stream -> stopped ? stream.with(STOPPED) : stream)
-                            .toList());
+                            .toList(), skips);
         }
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
@@ -74,7 +76,7 @@ final class Statuses {
         }
         return new GroupStatus(
                 group.summary(name).withStopped(stopped).withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
-                streams);
+                streams, skips);
     }
 
     /**
@@ -93,7 +95,7 @@ final class Statuses {
             Cursor start = new Cursor(feed.identity(), stream, Position.START, first.recoveries());
             streams.add(new StreamStatus(feed.name(), stream, "", start, -1, stream >= feed.streams(), null, unknown));
         }
-        return new GroupStatus(status.group(), streams);
+        return status.with(streams);
     }
 
     /** Readers over HTTP report no waits. They commit their arrival at a hand-off. */

@@ -3,6 +3,7 @@ package braid.client;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
+import braid.protocol.GroupProtocol.Skip;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -45,16 +46,18 @@ public final class Groups {
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean forWorkers;
     private final Consumer<Instant> onTrimmedThrough;
+    private final Consumer<List<Cursor>> onSkips;
 
     Groups(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null), false, through -> {});
+        this(client, () -> CompletableFuture.completedFuture(null), false, through -> {}, skips -> {});
     }
 
     private Groups(
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
             boolean forWorkers,
-            Consumer<Instant> onTrimmedThrough) {
+            Consumer<Instant> onTrimmedThrough, Consumer<List<Cursor>> onSkips) {
+ this.onSkips = onSkips;
         this.client = client;
         this.stillWanted = stillWanted;
         this.forWorkers = forWorkers;
@@ -63,17 +66,22 @@ public final class Groups {
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Groups onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Groups(client, check, forWorkers, onTrimmedThrough);
+        return new Groups(client, check, forWorkers, onTrimmedThrough, onSkips);
     }
 
     /** For a frontend that asks for checkpoints on behalf of workers. Otherwise the group takes it for a reader whose crash it would not see. */
     public Groups forWorkers() {
-        return new Groups(client, stillWanted, true, onTrimmedThrough);
+        return new Groups(client, stillWanted, true, onTrimmedThrough, onSkips);
     }
 
     /** Tells a listener of {@link GroupSummary#trimmedThrough} before it gives checkpoints, or a peek, that lack such changes. */
     public Groups onTrimmedThrough(Consumer<Instant> listener) {
-        return new Groups(client, stillWanted, forWorkers, listener);
+        return new Groups(client, stillWanted, forWorkers, listener, onSkips);
+    }
+
+    /** Tells a listener which changes the group skips, before it gives checkpoints. Pass them to {@link Reader#leaveOut}. */
+    public Groups onSkips(Consumer<List<Cursor>> listener) {
+        return new Groups(client, stillWanted, forWorkers, onTrimmedThrough, listener);
     }
 
     /** Sends a request that changes a group, so that no late copy of it can undo a later change. */
@@ -141,6 +149,18 @@ public final class Groups {
 
     public CompletableFuture<GroupStatus> previewSeek(String group, SeekOptions options) {
         return seek(group, options, true);
+    }
+
+    /**
+     * Makes a group pass over one change and no other, while its workers run. A repeat changes nothing. A Kafka group must have committed
+     * up to the record, and otherwise gets {@code CONFLICT}.
+     */
+    public CompletableFuture<Skipped> skip(String group, SkipOptions options) {
+        return show(group).thenCompose(status -> new Skipper(client, this, status, options).run(false));
+    }
+
+    public CompletableFuture<Skipped> previewSkip(String group, SkipOptions options) {
+        return show(group).thenCompose(status -> new Skipper(client, this, status, options).run(true));
     }
 
     /**
@@ -219,11 +239,12 @@ public final class Groups {
             List<Cursor> checkpoints = status.streams().stream()
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
-            if (status.group().kind() == Kind.WHOLE_FEED) {
+            List<Cursor> skips = status.skips().stream().map(Skip::change).toList();
+ if (status.group().kind() == Kind.WHOLE_FEED) {
                 ReadOptions options =
                         ReadOptions.feed(status.group().feeds().get(0)).from(Start.after(checkpoints));
                 return client.openReader(untilNow ? options.untilNow() : options)
-                        .thenApply(reader -> reader);
+                        .thenApply(reader -> reader.leaveOut(skips));
             }
             return client.describe(status.group().feeds().get(0)).thenCompose(feed -> {
                 // The group may not have heard of the streams that a resize has just made.
@@ -232,7 +253,7 @@ public final class Groups {
                                 .toArray())
                         .from(Start.after(checkpoints).orElse(Start.afterStamp(Stamps.NONE)));
                 return client.openReader(untilNow ? options.untilNow() : options)
-                        .thenApply(reader -> new Peek(reader, untilNow));
+                        .thenApply(reader -> new Peek(reader.leaveOut(skips), untilNow));
             });
         });
     }
@@ -288,7 +309,8 @@ public final class Groups {
                         origin == null ? null : () -> locate(group, origin, described)))
                 .thenApply(saved -> {
                     saved.trimmedThrough().ifPresent(onTrimmedThrough);
-                    return saved.cursors();
+                    onSkips.accept(saved.skips());
+ return saved.cursors();
                 });
     }
 

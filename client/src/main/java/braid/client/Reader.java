@@ -126,6 +126,12 @@ public final class Reader implements Source {
         }
     }
 
+    /** Leaves the changes with these cursors out of all batches, for a reader that follows a group's skips. Any thread may call. */
+    public Reader leaveOut(List<Cursor> changes) {
+        intake.scan.setSkips(changes);
+        return this;
+    }
+
     /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */
     public void add(Cursor after) {
         addAll(List.of(after));

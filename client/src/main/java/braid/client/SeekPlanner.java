@@ -89,7 +89,7 @@ final class SeekPlanner {
     GroupStatus withNotice(GroupStatus moved) {
         return trimmedThroughMillis == 0
                 ? moved
-                : new GroupStatus(moved.group().withTrimmedThrough(trimmedThroughMillis), moved.streams());
+                : new GroupStatus(moved.group().withTrimmedThrough(trimmedThroughMillis), moved.streams(), moved.skips());
     }
 
     private CompletableFuture<SeekGroup> planCheckpoints() {

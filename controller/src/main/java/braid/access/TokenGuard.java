@@ -287,7 +287,7 @@ final class TokenGuard implements Access {
                     withVisibleFeeds(token, status.group()),
                     status.streams().stream()
                             .filter(stream -> token.may(Level.READ, stream.feed()))
-                            .toList());
+                            .toList(), status.skips().stream().filter(skip -> token.may(Level.READ, skip.feed())).toList());
         }
         if (reply instanceof ClusterStatus status && !token.mayEverywhere(Level.SEE)) {
             return new ClusterStatus(

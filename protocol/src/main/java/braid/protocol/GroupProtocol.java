@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups. Tags 180 to 199, and 1080.
+ * Groups. Tags 180 to 199, 1080 and 1160.
  *
  * <p>A worker joins, and from then on always has a {@link Sync} open. Each one says all that the worker knows, and each
  * answer all that it must know, so any of them may be lost, late or repeated.
@@ -218,6 +218,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param sessionMillis for so long after the request, no stream is taken from the worker for its silence
      * @param silent for a read, the worker's streams that need a shard which does not answer
      * @param trimmedThroughMillis see {@link GroupSummary#trimmedThrough}
+     * @param skips the changes that the worker leaves out
      */
     @Tag(182)
     public record Synced(
@@ -230,7 +231,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             int recoveries,
             int sessionMillis,
             List<Integer> silent,
-            long trimmedThroughMillis)
+            long trimmedThroughMillis, List<Cursor> skips)
             implements Message {
         public Synced withSilent(List<Integer> others) {
             return new Synced(
@@ -243,7 +244,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     recoveries,
                     sessionMillis,
                     others,
-                    trimmedThroughMillis);
+                    trimmedThroughMillis, skips);
         }
 
         public Optional<Instant> trimmedThrough() {
@@ -370,8 +371,51 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     public record DropGroup(String group, boolean preview, GroupTicket ticket)
             implements Request<GroupStatus>, ToGroup {}
 
+    /** Makes a group pass over one change, with or without workers. Answers with the group as it is, or would be, then. */
+    @Tag(1160)
+    public record SkipChange(String group, Skip skip, boolean preview, GroupTicket ticket)
+            implements Request<GroupStatus>, ToGroup {}
+
+    /**
+     * One change that a group passes over.
+     *
+     * @param change its cursor in the stream from which the group gets it
+     * @param deadLetters the table that has a copy, or empty
+     * @param offset null except in a Kafka group
+     */
+    public record Skip(String feed, Cursor change, String deadLetters, @Nullable SkippedOffset offset) {
+        public boolean isOfSameChange(Skip other) {
+            return change.feedIdentity() == other.change.feedIdentity() && change.position().equals(other.change.position());
+        }
+    }
+
+    /** A Kafka record's offset, and that of a consumer which has read all before it. They differ at the start of an era. */
+    public record SkippedOffset(long offset, long before) {
+        public boolean isNextAt(long committed) {
+            return committed == offset || committed == before;
+        }
+    }
+
+    /** {@code skips} are those that the group's readers follow. With own cursors, they include passed ones. */
     @Tag(188)
-    public record GroupStatus(GroupSummary group, List<StreamStatus> streams) implements Message {}
+    public record GroupStatus(GroupSummary group, List<StreamStatus> streams, List<Skip> skips) implements Message {
+        public GroupStatus with(List<StreamStatus> others) {
+            return new GroupStatus(group, others, skips);
+        }
+
+        /** A Kafka group's skip is pending until it commits a later record, since a consumer may still be stuck on the skipped one. */
+        public List<Skip> pendingSkips() {
+            return skips.stream().filter(skip -> skip.offset != null || !isPast(skip)).toList();
+        }
+
+        public boolean isPast(Skip skip) {
+            return streams.stream()
+                    .filter(each -> each.stream == skip.change.stream() && each.feed.equals(skip.feed))
+                    .anyMatch(each -> skip.offset != null
+                            ? each.offset > skip.offset.offset
+                            : each.cursor != null && each.cursor.feedIdentity() == skip.change.feedIdentity() && each.cursor.compareTo(skip.change) >= 0);
+        }
+    }
 
     /**
      * A group's progress on one stream.
@@ -445,7 +489,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */
     @Tag(193)
-    public record Checkpoints(List<Cursor> cursors, long trimmedThroughMillis) implements Message {
+    public record Checkpoints(List<Cursor> cursors, long trimmedThroughMillis, List<Cursor> skips) implements Message {
         public Optional<Instant> trimmedThrough() {
             return timeOf(trimmedThroughMillis);
         }
@@ -625,6 +669,10 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     before.start);
         }
 
+        public KafkaGroup withOffsets(List<KafkaOffset> others) {
+            return new KafkaGroup(revision, members, others, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost, givenAt, doubt, start);
+        }
+
         public KafkaGroup withKnownLoss(int checksum) {
             return new KafkaGroup(
                     revision,
@@ -646,19 +694,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> dated = offsets.stream()
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
-            return new KafkaGroup(
-                    revision,
-                    members,
-                    dated,
-                    state,
-                    knownLoss,
-                    begun,
-                    hadProgress,
-                    forgottenBefore,
-                    countsAsLost,
-                    givenAt,
-                    doubt,
-                    start);
+            return withOffsets(dated);
         }
     }
 

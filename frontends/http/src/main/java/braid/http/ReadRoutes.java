@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import java.util.concurrent.atomic.AtomicReference;
 import braid.client.Groups;
 import braid.client.ReadOptions;
 import braid.client.Reader;
@@ -97,8 +98,9 @@ final class ReadRoutes {
         }
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
-        Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
-                start -> groups.onTrimmedThrough(exchange::tellOfTrim).checkpoint(group, query.feed(), stream, start);
+        AtomicReference<List<Cursor>> skips = new AtomicReference<>(List.of());
+ Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
+                start -> groups.onTrimmedThrough(exchange::tellOfTrim).onSkips(skips::set).checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
                 .exceptionallyCompose(failure -> {
@@ -124,7 +126,7 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
+        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips.get()), gate).start());
     }
 
     private void join(Exchange exchange) {

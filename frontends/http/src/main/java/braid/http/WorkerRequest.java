@@ -191,7 +191,8 @@ final class WorkerRequest {
     private void readFrom(List<Cursor> streams, Query query, Synced synced) {
         Holding holding = new Holding(query, synced);
         exchange.when(readerAt(streams, query, synced), reader -> {
-            ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
+            reader.reader().leaveOut(synced.skips());
+ ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
             readout.start();
             exchange.when(news, heard -> readout.end(false));
         });

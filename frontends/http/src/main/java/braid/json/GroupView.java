@@ -2,6 +2,8 @@ package braid.json;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
+import braid.protocol.GroupProtocol.Skip;
+import braid.protocol.GroupProtocol.SkippedOffset;
 import braid.model.Cursor;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -20,7 +22,7 @@ public record GroupView(
         List<String> workers,
         @Nullable Long lagChanges,
         @Nullable Long lagMs,
-        List<Stream> streams,
+        List<Stream> streams, List<PendingSkip> skips,
         @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {
 
     /** A group in a list. */
@@ -61,6 +63,19 @@ public record GroupView(
         }
     }
 
+    /** A change that the group is yet to pass over. It has a cursor, or in a Kafka group an offset. */
+    public record PendingSkip(String feed, int stream, @Nullable String cursor, @Nullable Long offset, @Nullable String deadLetters) {
+        static PendingSkip of(Skip skip) {
+            SkippedOffset offset = skip.offset();
+            return new PendingSkip(
+                    skip.feed(),
+                    skip.change().stream(),
+                    offset == null ? skip.change().toString() : null,
+                    offset == null ? null : offset.offset(),
+                    skip.deadLetters().isEmpty() ? null : skip.deadLetters());
+        }
+    }
+
     /** The time of the hand-off at which a stream is held, and the streams that have not reached it. */
     public record Waiting(String handOff, List<Integer> forStreams) {}
 
@@ -82,7 +97,7 @@ public record GroupView(
                 group.workers,
                 known ? changes : null,
                 known ? millis : null,
-                streams.stream().map(Stream::of).toList(),
+                streams.stream().map(Stream::of).toList(), status.pendingSkips().stream().map(PendingSkip::of).toList(),
                 status.group().trimmedThrough().map(ChangeWriter::time).orElse(null));
     }
 }

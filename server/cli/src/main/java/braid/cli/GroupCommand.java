@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListAll.class,
             GroupCommand.Show.class,
             GroupCommand.Declare.class,
-            GroupCommand.Seek.class,
+            GroupCommand.Seek.class, GroupSkipCommand.class,
             GroupCommand.Resume.class,
             GroupCommand.Drop.class,
             GroupCommand.AcceptNew.class
@@ -85,7 +85,7 @@ final class GroupCommand {
             output().print(
                             group,
                             headline(group) + trimNotice(group) + "\n\n"
-                                    + Output.table(List.of("STREAM", "WORKER", "LAG", "AGE", ""), rows));
+                                    + Output.table(List.of("STREAM", "WORKER", "LAG", "AGE", ""), rows) + skipsOf(group));
         }
     }
 
@@ -127,8 +127,8 @@ final class GroupCommand {
     @Command(
             name = "seek",
             description = {
-                "Move a group, or one of its streams, to read again or to skip. Its workers must be stopped.",
-                "A stream's cursor moves only that stream, to just after the cursor's change.",
+                "Move a group, or one of its streams, back or forward. Its workers must be stopped.",
+                "A stream's cursor moves only that stream, to just after the cursor's change.", "To pass over one change and no other, use 'braid group skip'.",
                 "Without --force it only shows what would change."
             },
             footer = {
@@ -185,6 +185,10 @@ final class GroupCommand {
             }
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
+            if (seek.passedOver() > 0) {
+                verdict = "This passes over at least %s that the group has not processed. To pass only one, use 'braid group skip'.\n%s"
+                        .formatted(Words.count(seek.passedOver(), "change"), verdict);
+            }
             output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + trimNotice(after) + "\n" + verdict);
         }
     }
@@ -350,6 +354,19 @@ final class GroupCommand {
     private static String trimNotice(GroupView group) {
         String through = group.trimmedThrough();
         return through == null ? "" : "\n" + TailCommand.trimNotice(String.join("' or '", group.feeds()), through);
+    }
+
+    /** Returns a further line for each pending skip. */
+    private static String skipsOf(GroupView group) {
+        StringBuilder lines = new StringBuilder();
+        for (GroupView.PendingSkip skip : group.skips()) {
+            lines.append("\nIt skips ")
+                    .append(skip.cursor() != null
+                            ? "the change " + skip.cursor()
+                            : "offset %d of %s/%d".formatted(skip.offset(), skip.feed(), skip.stream()))
+                    .append(skip.deadLetters() == null ? "." : ", which has a copy in '" + skip.deadLetters() + "'.");
+        }
+        return lines.toString();
     }
 
     private static String label(GroupView group, GroupView.Stream stream) {
