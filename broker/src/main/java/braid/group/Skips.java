@@ -125,6 +125,7 @@ final class Skips {
         if (feed == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
+        require(skip.feed().equals(feed.name()), "The group reads '%s'.", feed.name());
         Edits.seatOf(skip.change(), group, feed);
         return group.withSeats(group.seatsFor(feed));
     }

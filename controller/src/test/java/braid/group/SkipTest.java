@@ -137,16 +137,18 @@ class SkipTest {
 
     @Test
     void theCheckpointPassesASkippedChangeThatNothingFollows() {
-        Team.Worker worker = team.hire();
-        rig.runFor(10_000);
-        worker.stall();
+        Team.Worker first = team.hire();
+ rig.runFor(1000);
+ first.leave();
         rig.world.await(rig.client.writer().put("orders", "last", "bad"));
         skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)));
-        rig.runFor(100);
-        worker.resume();
+        team.hire();
         rig.runFor(10_000);
 
-        assertThat(rig.show(team).skips()).isEmpty();
+        // A request to show the group would itself save its progress.
+        GroupRecord stored = GroupRegister.decode(GroupRegister.allIn(rig.leadingShardOf("search")).get(0));
+        assertThat(stored.skips()).hasSize(1);
+        assertThat(Skips.inForce(stored, 0)).isEmpty();
     }
 
     @Test

@@ -163,7 +163,7 @@ final class FailingTeam {
             }
         };
         if (random.nextInt(3) == 0) {
-            cluster.world.schedule(random.nextLong(60_000), end);
+            cluster.world.schedule(random.nextLong(200_000), end);
         }
         Futures.whenDone(
                 host.loop(),
