@@ -3,7 +3,6 @@ package braid.group;
 import static braid.group.GroupRecord.NOBODY;
 import static braid.protocol.Arguments.require;
 
-import braid.protocol.GroupProtocol.Skip;
 import braid.group.GroupRecord.FeedName;
 import braid.group.GroupRecord.Seat;
 import braid.model.BraidException;
@@ -22,6 +21,7 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Located;
@@ -142,7 +142,9 @@ final class Edits {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
         return GroupRecord.ofKafka(
-                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1)).withSkips(Skips.keptBy(value, skips));
+                        present == null ? owner : present.owner(),
+                        value.at((present == null ? stamp : now.revision()) + 1))
+                .withSkips(Skips.keptBy(value, skips));
     }
 
     /** A member may bring back a lost topic for as long as what followed the loss is kept. */

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.Skip;
 import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.Feed;
@@ -16,6 +15,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.ReadProtocol.Located;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,8 @@ record GroupRecord(
         KafkaGroup kafka,
         @Nullable UncommittedWork uncommitted,
         @Nullable EpochFloor epochFloor,
-        boolean awaitsFeed, List<Skip> skips) {
+        boolean awaitsFeed,
+        List<Skip> skips) {
     static final long NOBODY = 0;
 
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
@@ -148,7 +149,9 @@ record GroupRecord(
                         seats,
                         kafka,
                         uncommitted,
-                        new EpochFloor(stamp, epoch), awaitsFeed, skips);
+                        new EpochFloor(stamp, epoch),
+                        awaitsFeed,
+                        skips);
     }
 
     long epochAt(long stamp) {
@@ -161,20 +164,24 @@ record GroupRecord(
     }
 
     GroupRecord withMembers(List<Member> others) {
-        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips)
+        return new GroupRecord(
+                        kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips)
                 .with(uncommitted().ofOnly(others));
     }
 
     GroupRecord withOwner(String other) {
-        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+        return new GroupRecord(
+                kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     GroupRecord withSkips(List<Skip> others) {
-        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, others);
+        return new GroupRecord(
+                kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, others);
     }
 
     GroupRecord withSeats(List<Seat> others) {
-        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+        return new GroupRecord(
+                kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
@@ -188,7 +195,8 @@ record GroupRecord(
 
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
-        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+        return new GroupRecord(
+                kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns {@link Located#trimmedThrough} of the group's start, for as long as any stream is reading from the earliest. */
@@ -206,7 +214,8 @@ record GroupRecord(
 
     GroupRecord withTrimmedThrough(long stamp) {
         Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
-        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+        return new GroupRecord(
+                kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     @Nullable

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.SkipChange;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.group.CoordinatorProtocol.PeekGroups;
@@ -25,6 +24,7 @@ import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;

@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.SkipChange;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
@@ -28,6 +27,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.GroupProtocol.ToGroup;
@@ -132,7 +132,9 @@ final class Requests {
                     .thenCompose(fresh -> declare(coordinators.of(shards.led(shard.id()), name), declare, permit));
         } else if (request instanceof SkipChange skip) {
             // The change may be of a stream that a resize has just made.
-            return context.catalog().refresh().exceptionally(down -> null)
+            return context.catalog()
+                    .refresh()
+                    .exceptionally(down -> null)
                     .thenCompose(fresh -> skip(coordinators.of(shards.led(shard.id()), name), skip, permit));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
@@ -224,7 +226,9 @@ final class Requests {
                             IntStream.range(0, group.seats().size())
                                     .mapToObj(group::checkpoint)
                                     .toList(),
-                            group.trimmedThroughMillis(context.catalog().dates()), Skips.changesToLeaveOut(group, context.catalog().recoveries().size()));
+                            group.trimmedThroughMillis(context.catalog().dates()),
+                            Skips.changesToLeaveOut(
+                                    group, context.catalog().recoveries().size()));
                 });
     }
 
@@ -284,7 +288,8 @@ final class Requests {
                         permit,
                         group -> {
                             coordinator.stops.requireNotStopped(group);
-                            return Skips.add(Edits.existing(group, skip.group()), skip.group(), skip.skip(), context.catalog());
+                            return Skips.add(
+                                    Edits.existing(group, skip.group()), skip.group(), skip.skip(), context.catalog());
                         },
                         (before, after) -> skip.preview() ? before : coordinator.ifInTime(skip.ticket(), before, after))
                 .whenComplete((status, failure) -> coordinator.askForReports()); // The answers tell the workers.

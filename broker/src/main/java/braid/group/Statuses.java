@@ -1,6 +1,5 @@
 package braid.group;
 
-import braid.protocol.GroupProtocol.Skip;
 import braid.catalog.Catalog;
 import braid.model.Cursor;
 import braid.model.Feed;
@@ -12,6 +11,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
 import java.util.ArrayList;
@@ -48,7 +48,8 @@ final class Statuses {
                     stored.summary(name).withStopped(stopped),
                     ofKafka(stored.kafka(), stopped, catalog).stream()
                             .map(stream -> stopped ? stream.with(STOPPED) : stream)
-                            .toList(), skips);
+                            .toList(),
+                    skips);
         }
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
@@ -75,8 +76,11 @@ final class Statuses {
                     lag));
         }
         return new GroupStatus(
-                group.summary(name).withStopped(stopped).withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
-                streams, skips);
+                group.summary(name)
+                        .withStopped(stopped)
+                        .withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
+                streams,
+                skips);
     }
 
     /**

@@ -1,6 +1,5 @@
 package braid.client;
 
-import java.util.stream.Stream;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Page;
@@ -9,6 +8,7 @@ import braid.model.Position;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next changes of one stream, in order. It may have none, and then only moves the cursor or shows a hand-off. */
@@ -122,7 +122,9 @@ public final class Batch implements Iterable<Change> {
         boolean startsInRun = !scan.feed().prefixes().isEmpty()
                 && page.from().completeStamp() < page.from().stamp();
         return (!startsInRun && leftOut.isEmpty() && !page.from().isBefore(position))
-                || scan.with(new PageReader()).open(stream, page, position, leftOut).next();
+                || scan.with(new PageReader())
+                        .open(stream, page, position, leftOut)
+                        .next();
     }
 
     boolean holdsStream() {

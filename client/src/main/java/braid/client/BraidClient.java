@@ -145,7 +145,8 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(() -> {
             CompletableFuture<T> result = work.copy();
             Loop.Timer timer = nodes.loop.schedule(
-                    timeoutMicros, () -> result.completeExceptionally(new BraidException(ErrorCode.TIMED_OUT, problem)));
+                    timeoutMicros,
+                    () -> result.completeExceptionally(new BraidException(ErrorCode.TIMED_OUT, problem)));
             return result.whenComplete((value, failure) -> timer.cancel());
         });
     }

@@ -27,7 +27,8 @@ final class ChangeFinder {
             throw noChange();
         }
         Position before = new Position(at.stamp(), at.partition(), at.sequence() - 1);
-        Cursor start = new Cursor(cursor.feedIdentity(), cursor.stream(), before, cursor.lineage(), cursor.firstLayout());
+        Cursor start =
+                new Cursor(cursor.feedIdentity(), cursor.stream(), before, cursor.lineage(), cursor.firstLayout());
         return after(client, feed, start, 0).thenApply(change -> {
             if (!change.cursor().position().equals(at)) {
                 throw noChange();

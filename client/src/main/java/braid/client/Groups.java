@@ -3,7 +3,6 @@ package braid.client;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
-import braid.protocol.GroupProtocol.Skip;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -24,6 +23,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Located;
@@ -56,8 +56,9 @@ public final class Groups {
             BraidClient client,
             Supplier<CompletableFuture<Void>> stillWanted,
             boolean forWorkers,
-            Consumer<Instant> onTrimmedThrough, Consumer<List<Cursor>> onSkips) {
- this.onSkips = onSkips;
+            Consumer<Instant> onTrimmedThrough,
+            Consumer<List<Cursor>> onSkips) {
+        this.onSkips = onSkips;
         this.client = client;
         this.stillWanted = stillWanted;
         this.forWorkers = forWorkers;
@@ -240,7 +241,7 @@ public final class Groups {
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
             List<Cursor> skips = status.skips().stream().map(Skip::change).toList();
- if (status.group().kind() == Kind.WHOLE_FEED) {
+            if (status.group().kind() == Kind.WHOLE_FEED) {
                 ReadOptions options =
                         ReadOptions.feed(status.group().feeds().get(0)).from(Start.after(checkpoints));
                 return client.openReader(untilNow ? options.untilNow() : options)
@@ -310,7 +311,7 @@ public final class Groups {
                 .thenApply(saved -> {
                     saved.trimmedThrough().ifPresent(onTrimmedThrough);
                     onSkips.accept(saved.skips());
- return saved.cursors();
+                    return saved.cursors();
                 });
     }
 

@@ -1,6 +1,5 @@
 package braid.client;
 
-import java.util.List;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Position;
@@ -8,6 +7,7 @@ import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Tenure;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One stream that a worker holds under one epoch, and how far it is done. Guarded by its {@link HeldStreams}. */
@@ -40,7 +40,7 @@ final class HeldStream {
     private @Nullable Cursor delivered;
     private @Nullable Cursor done;
     private @Nullable Batch lastWithChanges;
-    
+
     /** The one before that, while it is not done. A skip may empty the last, which then says nothing of those before it. */
     private @Nullable Batch earlierWithChanges;
 
@@ -58,11 +58,13 @@ final class HeldStream {
 
     void onDelivered(Batch batch) {
         if (!batch.isEmpty()) {
-            earlierWithChanges = lastWithChanges == null || isDoneThrough(lastWithChanges.cursor()) ? null : lastWithChanges;
+            earlierWithChanges =
+                    lastWithChanges == null || isDoneThrough(lastWithChanges.cursor()) ? null : lastWithChanges;
             lastWithChanges = batch;
             busyThrough = batch.end().stamp();
         } else if (!batch.skipped().isEmpty()) {
-            busyThrough = batch.end().stamp(); // The checkpoint must pass the skipped change, or it would expire with it.
+            busyThrough =
+                    batch.end().stamp(); // The checkpoint must pass the skipped change, or it would expire with it.
         }
         delivered = batch.cursor();
         isUnconfirmed = false;

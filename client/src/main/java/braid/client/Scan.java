@@ -1,6 +1,5 @@
 package braid.client;
 
-import java.util.List;
 import braid.model.ChangeDates;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
@@ -14,6 +13,7 @@ import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.Table;
 import java.time.Instant;
+import java.util.List;
 
 /** Steps through a batch with no allocation for each change. Its bytes last until the reader's next scan begins. */
 public final class Scan {
@@ -58,7 +58,8 @@ public final class Scan {
         return all.isEmpty()
                 ? List.of()
                 : all.stream()
-                        .filter(skip -> skip.feedIdentity() == feed.identity() && skip.recoveries() == page.lineage().recoveries())
+                        .filter(skip -> skip.feedIdentity() == feed.identity()
+                                && skip.recoveries() == page.lineage().recoveries())
                         .map(Cursor::position)
                         .filter(at -> page.from().isBefore(at) && !page.to().isBefore(at))
                         .toList();

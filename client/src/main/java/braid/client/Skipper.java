@@ -50,12 +50,13 @@ final class Skipper {
         boolean isKafka = status.group().kind() == Kind.KAFKA;
         require(cursor == null || !isKafka, "'%s' is a Kafka group. Name the record by its stream and offset.", name);
         require(cursor != null || isKafka, "Only a Kafka group has offsets. Name the change by its cursor.");
-        return client.describe(feedName()).thenCompose(feed -> checkDeadLetters(feed)
-                .thenCompose(checked -> cursor == null ? findOffset(feed) : findCursor(feed, cursor))
-                .thenCompose(found -> skip(
-                        found.change,
-                        new Skip(feed.name(), found.change.cursor(), deadLetters, found.offset),
-                        preview)));
+        return client.describe(feedName())
+                .thenCompose(feed -> checkDeadLetters(feed)
+                        .thenCompose(checked -> cursor == null ? findOffset(feed) : findCursor(feed, cursor))
+                        .thenCompose(found -> skip(
+                                found.change,
+                                new Skip(feed.name(), found.change.cursor(), deadLetters, found.offset),
+                                preview)));
     }
 
     private CompletableFuture<Skipped> skip(Change change, Skip skip, boolean preview) {

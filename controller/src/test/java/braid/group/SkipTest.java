@@ -2,7 +2,6 @@ package braid.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.model.Partitioner;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
@@ -15,6 +14,7 @@ import braid.client.Start;
 import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.Limits;
+import braid.model.Partitioner;
 import braid.model.View;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
@@ -86,7 +86,8 @@ class SkipTest {
         rig.assertRefused(ErrorCode.NOT_FOUND, "absent", groups.skip("search", of(bad).deadLetters("absent")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "copy too", groups.skip("search", of(bad).deadLetters("orders")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "Only a Kafka", groups.skip("search", SkipOptions.offset(0, 1)));
-        SkipOptions checkpoint = SkipOptions.change(rig.show(team).streams().get(0).cursor());
+        SkipOptions checkpoint =
+                SkipOptions.change(rig.show(team).streams().get(0).cursor());
         rig.assertRefused(ErrorCode.NOT_FOUND, "change itself", groups.skip("search", checkpoint));
         SkipOptions foreign = of(read(ReadOptions.feed("orders")).get(0));
         rig.assertRefused(ErrorCode.CURSOR_FOREIGN, "cursor", groups.skip("search", foreign));
@@ -109,7 +110,10 @@ class SkipTest {
     @Test
     void pendingSkipsAreBoundedAndPassedOnesMakeRoom() {
         all.subList(0, Limits.SKIPS).forEach(change -> skip("search", of(change)));
-        rig.assertRefused(ErrorCode.TOO_LARGE, "100 skips", groups.skip("search", of(all.get(150)).deadLetters("rejects")));
+        rig.assertRefused(
+                ErrorCode.TOO_LARGE,
+                "100 skips",
+                groups.skip("search", of(all.get(150)).deadLetters("rejects")));
         assertThat(read(ReadOptions.feed("rejects"))).isEmpty();
 
         Team.Worker worker = team.hire();
@@ -138,15 +142,16 @@ class SkipTest {
     @Test
     void theCheckpointPassesASkippedChangeThatNothingFollows() {
         Team.Worker first = team.hire();
- rig.runFor(1000);
- first.leave();
+        rig.runFor(1000);
+        first.leave();
         rig.world.await(rig.client.writer().put("orders", "last", "bad"));
         skip("search", of(read(ReadOptions.feed(Rig.FEED)).get(200)));
         team.hire();
         rig.runFor(10_000);
 
         // A request to show the group would itself save its progress.
-        GroupRecord stored = GroupRegister.decode(GroupRegister.allIn(rig.leadingShardOf("search")).get(0));
+        GroupRecord stored = GroupRegister.decode(
+                GroupRegister.allIn(rig.leadingShardOf("search")).get(0));
         assertThat(stored.skips()).hasSize(1);
         assertThat(Skips.inForce(stored, 0)).isEmpty();
     }

@@ -231,7 +231,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             int recoveries,
             int sessionMillis,
             List<Integer> silent,
-            long trimmedThroughMillis, List<Cursor> skips)
+            long trimmedThroughMillis,
+            List<Cursor> skips)
             implements Message {
         public Synced withSilent(List<Integer> others) {
             return new Synced(
@@ -244,7 +245,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     recoveries,
                     sessionMillis,
                     others,
-                    trimmedThroughMillis, skips);
+                    trimmedThroughMillis,
+                    skips);
         }
 
         public Optional<Instant> trimmedThrough() {
@@ -383,9 +385,14 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param deadLetters the table that has a copy, or empty
      * @param offset null except in a Kafka group
      */
-    public record Skip(String feed, Cursor change, String deadLetters, @Nullable SkippedOffset offset) {
+    public record Skip(
+            String feed,
+            Cursor change,
+            String deadLetters,
+            @Nullable SkippedOffset offset) {
         public boolean isOfSameChange(Skip other) {
-            return change.feedIdentity() == other.change.feedIdentity() && change.position().equals(other.change.position());
+            return change.feedIdentity() == other.change.feedIdentity()
+                    && change.position().equals(other.change.position());
         }
     }
 
@@ -405,7 +412,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
         /** A Kafka group's skip is pending until it commits a later record, since a consumer may still be stuck on the skipped one. */
         public List<Skip> pendingSkips() {
-            return skips.stream().filter(skip -> skip.offset != null || !isPast(skip)).toList();
+            return skips.stream()
+                    .filter(skip -> skip.offset != null || !isPast(skip))
+                    .toList();
         }
 
         public boolean isPast(Skip skip) {
@@ -413,7 +422,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
                     .filter(each -> each.stream == skip.change.stream() && each.feed.equals(skip.feed))
                     .anyMatch(each -> skip.offset != null
                             ? each.offset > skip.offset.offset
-                            : each.cursor != null && each.cursor.feedIdentity() == skip.change.feedIdentity() && each.cursor.compareTo(skip.change) >= 0);
+                            : each.cursor != null
+                                    && each.cursor.feedIdentity() == skip.change.feedIdentity()
+                                    && each.cursor.compareTo(skip.change) >= 0);
         }
     }
 
@@ -670,7 +681,19 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaGroup withOffsets(List<KafkaOffset> others) {
-            return new KafkaGroup(revision, members, others, state, knownLoss, begun, hadProgress, forgottenBefore, countsAsLost, givenAt, doubt, start);
+            return new KafkaGroup(
+                    revision,
+                    members,
+                    others,
+                    state,
+                    knownLoss,
+                    begun,
+                    hadProgress,
+                    forgottenBefore,
+                    countsAsLost,
+                    givenAt,
+                    doubt,
+                    start);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {

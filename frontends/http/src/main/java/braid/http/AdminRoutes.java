@@ -6,14 +6,14 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-import braid.client.SkipOptions;
-import braid.json.SkipView;
 import braid.client.Admin;
 import braid.client.SeekOptions;
+import braid.client.SkipOptions;
 import braid.json.Declarations;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
 import braid.json.SeekView;
+import braid.json.SkipView;
 import braid.json.StatusView;
 import braid.json.TableView;
 import braid.model.BraidException;

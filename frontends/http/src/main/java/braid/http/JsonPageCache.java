@@ -1,6 +1,5 @@
 package braid.http;
 
-import java.util.List;
 import braid.client.Batch;
 import braid.client.Scan;
 import braid.host.Loop;
@@ -17,6 +16,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,13 @@ final class JsonPageCache {
     record Excerpt(SharedText text, int changes, Cursor last, boolean endsPage) {}
 
     private record Key(
-            Position after, Cursor pageEnd, Lineage lineage, long most, Query.Format format, StreamFinder streams, List<Position> skipped) {}
+            Position after,
+            Cursor pageEnd,
+            Lineage lineage,
+            long most,
+            Query.Format format,
+            StreamFinder streams,
+            List<Position> skipped) {}
 
     private final FrontendContext context;
     private final Loop loop;
@@ -68,7 +74,8 @@ final class JsonPageCache {
         if (changes == 0) {
             return null;
         }
-        Key key = new Key(after, batch.cursor(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
+        Key key = new Key(
+                after, batch.cursor(), page.lineage(), Math.min(most, changes), format, streams, batch.skipped());
         Excerpt known = young.getOrDefault(key, old.get(key));
         return known != null ? known : make(batch, key);
     }
@@ -99,7 +106,8 @@ final class JsonPageCache {
             out = new ByteArrayOutputStream(); // Gives up the room that a large change took.
         }
         if (more) {
-            cutAt = new Key(cursor.position(), key.pageEnd, key.lineage, key.most, key.format, key.streams, key.skipped);
+            cutAt = new Key(
+                    cursor.position(), key.pageEnd, key.lineage, key.most, key.format, key.streams, key.skipped);
             rest = change;
         }
         keep(key, made);

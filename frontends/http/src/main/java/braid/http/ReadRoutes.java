@@ -8,13 +8,11 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-import java.util.concurrent.atomic.AtomicReference;
 import braid.client.Groups;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.host.Loop;
-import braid.json.ChangeWriter;
 import braid.json.GroupView;
 import braid.json.Starts;
 import braid.link.Futures;
@@ -27,12 +25,11 @@ import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
 import braid.server.Values;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +96,10 @@ final class ReadRoutes {
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
         AtomicReference<List<Cursor>> skips = new AtomicReference<>(List.of());
- Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
-                start -> groups.onTrimmedThrough(exchange::tellOfTrim).onSkips(skips::set).checkpoint(group, query.feed(), stream, start);
+        Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
+                start -> groups.onTrimmedThrough(exchange::tellOfTrim)
+                        .onSkips(skips::set)
+                        .checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
                 .exceptionallyCompose(failure -> {
@@ -126,7 +125,8 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips.get()), gate).start());
+        exchange.when(
+                opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips.get()), gate).start());
     }
 
     private void join(Exchange exchange) {

@@ -68,9 +68,13 @@ final class WorkerRequest {
     private static final long ASK_AGAIN_MICROS = 250_000;
 
     /** What a page has after its changes. */
-    private record PageEnding(Commit commit, boolean finished, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+    private record PageEnding(
+            Commit commit,
+            boolean finished,
+            @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
 
-    record Joined(String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+    record Joined(
+            String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
 
     private record Commit(String worker, List<Progress> streams) {}
 
@@ -192,7 +196,7 @@ final class WorkerRequest {
         Holding holding = new Holding(query, synced);
         exchange.when(readerAt(streams, query, synced), reader -> {
             reader.reader().leaveOut(synced.skips());
- ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
+            ResponsePump readout = new ResponsePump(site, exchange, query, reader, holding);
             readout.start();
             exchange.when(news, heard -> readout.end(false));
         });
@@ -410,7 +414,8 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer).endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
+            ((Answer.Page) answer)
+                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
         }
     }
 }

@@ -2,11 +2,11 @@ package braid.json;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
-import braid.protocol.GroupProtocol.Skip;
-import braid.protocol.GroupProtocol.SkippedOffset;
 import braid.model.Cursor;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Skip;
+import braid.protocol.GroupProtocol.SkippedOffset;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -22,7 +22,8 @@ public record GroupView(
         List<String> workers,
         @Nullable Long lagChanges,
         @Nullable Long lagMs,
-        List<Stream> streams, List<PendingSkip> skips,
+        List<Stream> streams,
+        List<PendingSkip> skips,
         @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {
 
     /** A group in a list. */
@@ -64,7 +65,12 @@ public record GroupView(
     }
 
     /** A change that the group is yet to pass over. It has a cursor, or in a Kafka group an offset. */
-    public record PendingSkip(String feed, int stream, @Nullable String cursor, @Nullable Long offset, @Nullable String deadLetters) {
+    public record PendingSkip(
+            String feed,
+            int stream,
+            @Nullable String cursor,
+            @Nullable Long offset,
+            @Nullable String deadLetters) {
         static PendingSkip of(Skip skip) {
             SkippedOffset offset = skip.offset();
             return new PendingSkip(
@@ -97,7 +103,8 @@ public record GroupView(
                 group.workers,
                 known ? changes : null,
                 known ? millis : null,
-                streams.stream().map(Stream::of).toList(), status.pendingSkips().stream().map(PendingSkip::of).toList(),
+                streams.stream().map(Stream::of).toList(),
+                status.pendingSkips().stream().map(PendingSkip::of).toList(),
                 status.group().trimmedThrough().map(ChangeWriter::time).orElse(null));
     }
 }

@@ -3,13 +3,13 @@ package braid.json;
 import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
+import braid.client.Groups;
+import braid.client.SeekOptions;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import java.util.Map;
-import java.util.stream.Collectors;
-import braid.client.Groups;
-import braid.client.SeekOptions;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,8 @@ public record SeekView(boolean applied, GroupView before, GroupView after, long 
     public static CompletableFuture<SeekView> run(Groups groups, String group, SeekOptions options, boolean apply) {
         return groups.show(group)
                 .thenCompose(before -> (apply ? groups.seek(group, options) : groups.previewSeek(group, options))
-                        .thenApply(after -> new SeekView(apply, GroupView.of(before), GroupView.of(after), passedOver(before, after))));
+                        .thenApply(after -> new SeekView(
+                                apply, GroupView.of(before), GroupView.of(after), passedOver(before, after))));
     }
 
     private static long passedOver(GroupStatus before, GroupStatus after) {
@@ -46,6 +47,8 @@ public record SeekView(boolean applied, GroupView before, GroupView after, long 
     private static Map<KafkaPartition, Long> knownLags(GroupStatus status) {
         return status.streams().stream()
                 .filter(stream -> stream.lag().problem().isEmpty())
-                .collect(Collectors.toMap(stream -> new KafkaPartition(stream.feed(), stream.stream()), stream -> stream.lag().changes()));
+                .collect(Collectors.toMap(
+                        stream -> new KafkaPartition(stream.feed(), stream.stream()),
+                        stream -> stream.lag().changes()));
     }
 }

@@ -39,8 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class GroupSkipTest {
     private static final int BAD = 50;
-    private static final List<String> VALUES =
-            IntStream.range(0, 100).mapToObj(i -> i == BAD ? "bad" : "good-" + i).toList();
+    private static final List<String> VALUES = IntStream.range(0, 100)
+            .mapToObj(i -> i == BAD ? "bad" : "good-" + i)
+            .toList();
     private static final List<String> GOOD =
             VALUES.stream().filter(value -> !value.equals("bad")).toList();
 
@@ -53,7 +54,8 @@ class GroupSkipTest {
         cluster = LocalCluster.up(folder, ClusterPlan.of(3));
         shell = new Shell(cluster.servers());
         braid = BraidClient.connect(cluster.servers());
-        shell.run("table", "create", "orders", "--partitions", 1, "--streams", 1).succeeded();
+        shell.run("table", "create", "orders", "--partitions", 1, "--streams", 1)
+                .succeeded();
         shell.run("table", "create", "rejects", "--partitions", 1).succeeded();
         VALUES.forEach(value -> braid.writer().put("orders", "key-" + value, value));
         braid.await(braid.writer().flush());
@@ -67,23 +69,31 @@ class GroupSkipTest {
 
     @Test
     void anHttpWorkerThatSavesWholePagesGetsEveryGoodChange() throws Exception {
-        String worker = http("/v1/groups/search/workers", "{\"feed\": \"orders\"}").get("worker").asText();
+        String worker = http("/v1/groups/search/workers", "{\"feed\": \"orders\"}")
+                .get("worker")
+                .asText();
         String read = "/v1/feeds/orders/changes?group=search&until_now=true&worker=" + worker;
         String bad = http(read, "").at("/changes/" + BAD + "/cursor").asText();
 
         assertThat(shell.run("group", "skip", "search", "--change", bad).succeeded())
                 .contains("\"key-bad\"", "Add --force");
         assertThat(valuesIn(http(read, ""))).isEqualTo(VALUES);
-        shell.run("group", "skip", "search", "--change", bad, "--dead-letters", "rejects", "--force").succeeded();
+        shell.run("group", "skip", "search", "--change", bad, "--dead-letters", "rejects", "--force")
+                .succeeded();
         assertThat(shell.run("group", "show", "search").succeeded()).contains("skips the change " + bad, "'rejects'");
-        assertThat(shell.run("tail", "orders", "--group", "search", "--until-now").succeeded()).hasLineCount(99);
+        assertThat(shell.run("tail", "orders", "--group", "search", "--until-now")
+                        .succeeded())
+                .hasLineCount(99);
 
         JsonNode page = http(read, "");
         assertThat(valuesIn(page)).isEqualTo(GOOD);
-        assertThat(valuesIn(http("/v1/feeds/orders/changes?until_now=true", ""))).isEqualTo(VALUES);
+        assertThat(valuesIn(http("/v1/feeds/orders/changes?until_now=true", "")))
+                .isEqualTo(VALUES);
         http("/v1/groups/search/checkpoints", page.get("commit").toString());
         assertThat(http("/v1/groups/search", "").get("skips")).isEmpty();
-        assertThat(shell.run("group", "skip", "search", "--change", bad, "--force").succeeded()).contains("past it already");
+        assertThat(shell.run("group", "skip", "search", "--change", bad, "--force")
+                        .succeeded())
+                .contains("past it already");
         assertThat(deadLettersOf("search")).containsExactly("bad");
     }
 
@@ -91,12 +101,16 @@ class GroupSkipTest {
     void anHttpReaderOfTheWholeFeedSkipsAndASeekSaysWhatItWouldPass() throws Exception {
         String read = "/v1/feeds/orders/changes?group=audit&until_now=true";
         String bad = http(read, "").at("/changes/" + BAD + "/cursor").asText();
-        assertThat(shell.run("group", "seek", "audit", "--to", bad).succeeded()).contains("at least 51 changes", "braid group skip");
+        assertThat(shell.run("group", "seek", "audit", "--to", bad).succeeded())
+                .contains("at least 51 changes", "braid group skip");
         shell.run("group", "skip", "audit").failedWith(ErrorCode.INVALID_ARGUMENT, "Name one change");
 
-        JsonNode skipped = http("/v1/groups/audit/skip", "{\"change\": \"%s\", \"dead_letters\": \"rejects\"}".formatted(bad));
+        JsonNode skipped =
+                http("/v1/groups/audit/skip", "{\"change\": \"%s\", \"dead_letters\": \"rejects\"}".formatted(bad));
 
-        assertThat(skipped.at("/group/skips/0/dead_letters").asText()).as("%s", skipped).isEqualTo("rejects");
+        assertThat(skipped.at("/group/skips/0/dead_letters").asText())
+                .as("%s", skipped)
+                .isEqualTo("rejects");
         assertThat(valuesIn(http(read, ""))).isEqualTo(GOOD);
         assertThat(deadLettersOf("audit")).containsExactly("bad");
     }
@@ -128,8 +142,20 @@ class GroupSkipTest {
             consume(stuck, saved, BAD);
             stuck.commitSync(Map.of(partition, new OffsetAndMetadata(BAD)));
 
-            shell.run("group", "skip", "billing", "--stream", 0, "--offset", BAD, "--dead-letters", "rejects", "--force").succeeded();
-            assertThat(shell.run("group", "show", "billing").succeeded()).contains("Workers: 1", "skips offset 50 of orders/0");
+            shell.run(
+                            "group",
+                            "skip",
+                            "billing",
+                            "--stream",
+                            0,
+                            "--offset",
+                            BAD,
+                            "--dead-letters",
+                            "rejects",
+                            "--force")
+                    .succeeded();
+            assertThat(shell.run("group", "show", "billing").succeeded())
+                    .contains("Workers: 1", "skips offset 50 of orders/0");
             stuck.commitSync(Map.of(partition, new OffsetAndMetadata(BAD)));
         }
         try (KafkaConsumer<String, String> restarted = kafkaConsumer()) {
@@ -144,7 +170,8 @@ class GroupSkipTest {
     private static void skipAnyBadChangeOf(Batch batch) throws InterruptedException {
         for (Change change : batch) {
             if ("bad".equals(change.valueText())) {
-                shell.run("group", "skip", "cache", "--change", change.cursor(), "--force").succeeded();
+                shell.run("group", "skip", "cache", "--change", change.cursor(), "--force")
+                        .succeeded();
                 while (batch.changes().contains(change)) {
                     Thread.sleep(20);
                 }
@@ -173,20 +200,26 @@ class GroupSkipTest {
     }
 
     private static List<String> deadLettersOf(String group) throws IOException, InterruptedException {
-        return http("/v1/tables/rejects/changes?until_now=true", "").get("changes").valueStream()
+        return http("/v1/tables/rejects/changes?until_now=true", "")
+                .get("changes")
+                .valueStream()
                 .filter(copy -> copy.at("/headers/braid-group").asText().equals(group))
                 .map(copy -> copy.get("value").asText())
                 .toList();
     }
 
     private static List<String> valuesIn(JsonNode page) {
-        return page.get("changes").valueStream().map(change -> change.get("value").asText()).toList();
+        return page.get("changes")
+                .valueStream()
+                .map(change -> change.get("value").asText())
+                .toList();
     }
 
     /** Posts a body, or with an empty one gets. */
     private static JsonNode http(String path, String body) throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + cluster.httpAddress(0) + path));
         HttpRequest built = (body.isEmpty() ? request : request.POST(BodyPublishers.ofString(body))).build();
-        return Shell.json(HttpClient.newHttpClient().send(built, BodyHandlers.ofString()).body());
+        return Shell.json(
+                HttpClient.newHttpClient().send(built, BodyHandlers.ofString()).body());
     }
 }

@@ -58,7 +58,7 @@ final class BadChanges {
         cluster.await("the cluster to form", cluster::isHealthy, cluster::toString);
         Feed feed = world.await(cluster.operator.describe(FEED));
         SimHost machine = cluster.newHost("application");
- BraidClient application = cluster.client(machine);
+        BraidClient application = cluster.client(machine);
         while (values.size() < WRITES) {
             values.add((random.nextInt(30) == 0 ? "bad" : "") + values.size());
         }
@@ -92,16 +92,16 @@ final class BadChanges {
 
     private void checkDeadLetters(List<FailingTeam> teams, BraidClient client) {
         Set<String> owed = new TreeSet<>();
-        teams.forEach(team ->
-                values.stream().filter(FailingTeam::isBad).forEach(value -> owed.add(team.name + " " + value)));
+        teams.forEach(
+                team -> values.stream().filter(FailingTeam::isBad).forEach(value -> owed.add(team.name + " " + value)));
         Set<String> copied = new TreeSet<>();
         try (Reader reader = world.await(client.openReader(ReadOptions.feed(DEAD_LETTERS)))) {
             cluster.await(
                     "a dead letter of every bad change",
                     () -> {
                         for (var batch = reader.poll(); batch != null; batch = reader.poll()) {
-                            batch.forEach(copy ->
-                                    copied.add(copy.headers().get(0).valueText() + " " + copy.valueText()));
+                            batch.forEach(
+                                    copy -> copied.add(copy.headers().get(0).valueText() + " " + copy.valueText()));
                         }
                         check(owed.containsAll(copied), "A good change became a dead letter", copied);
                         return copied.equals(owed);

@@ -65,8 +65,8 @@ public final class Campaign {
             } else if (seed % SEEDS_PER_SERIES == 3) {
                 OldDisks.run(seed, story);
             } else {
- BadChanges.run(seed, story);
- }
+                BadChanges.run(seed, story);
+            }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {
             failed(new Failure(seed, cause));

@@ -180,9 +180,8 @@ final class FailingTeam {
     }
 
     private void joinInJava(SimHost host) {
-        GroupOptions options = GroupOptions.of(name, feed.name())
-                .startingAt(Start.earliest())
-                .sessionTimeout(Duration.ofSeconds(2));
+        GroupOptions options =
+                GroupOptions.of(name, feed.name()).startingAt(Start.earliest()).sessionTimeout(Duration.ofSeconds(2));
         if (kind == Kind.OWN_CURSORS) {
             options.ownCursors((stream, epoch) -> {
                 epochs.merge(stream, epoch, Math::max);
@@ -208,7 +207,8 @@ final class FailingTeam {
     /** A worker that fails either crashes, or tries the batch in its hand again. */
     private void work(SimHost host, GroupWorker worker, Batch batch, BitSet skippedBefore) {
         List<Change> changes = batch.changes();
-        List<Change> good = changes.stream().takeWhile(change -> !isBad(textOf(change))).toList();
+        List<Change> good =
+                changes.stream().takeWhile(change -> !isBad(textOf(change))).toList();
         if (kind == Kind.CHANGES) {
             for (Change change : good) {
                 process(textOf(change));
@@ -254,7 +254,11 @@ final class FailingTeam {
         }
         BitSet skippedBefore = (BitSet) skipped.clone();
         String request = "GET /v1/feeds/%s/changes?group=%s&wait=1s&limit=%d&worker=%s"
-                .formatted(feed.name(), name, cluster.pick(List.of(7, 1000)), last.required("worker").asText());
+                .formatted(
+                        feed.name(),
+                        name,
+                        cluster.pick(List.of(7, 1000)),
+                        last.required("worker").asText());
         http.call(request, "", page -> {
             if (hasRejoined(http, page)) {
                 return;
@@ -267,7 +271,8 @@ final class FailingTeam {
                     return;
                 }
             }
-            page.required("changes").forEach(change -> process(change.required("value").asText()));
+            page.required("changes")
+                    .forEach(change -> process(change.required("value").asText()));
             http.call(
                     "POST /v1/groups/" + name + "/checkpoints",
                     page.required("commit").toString(),
@@ -287,14 +292,18 @@ final class FailingTeam {
     private void consumeAsKafka(SimHost host) {
         BraidClient client = cluster.client(host);
         List<Integer> streams = IntStream.range(0, feed.streams()).boxed().toList();
-        List<List<String>> records = streams.stream().<List<String>>map(stream -> new ArrayList<>()).toList();
+        List<List<String>> records =
+                streams.stream().<List<String>>map(stream -> new ArrayList<>()).toList();
         ReadOptions topic = ReadOptions.feed(feed.name()).streams(streams).firstLayout();
-        persist(host, () -> client.openReader(topic), reader -> reader.onReady(() -> {
-            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
-                List<String> partition = records.get(batch.stream());
-                batch.forEach(change -> partition.add(textOf(change)));
-            }
-        }));
+        persist(
+                host,
+                () -> client.openReader(topic),
+                reader -> reader.onReady(() -> {
+                    for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                        List<String> partition = records.get(batch.stream());
+                        batch.forEach(change -> partition.add(textOf(change)));
+                    }
+                }));
         resumeAsKafka(host, client, records);
     }
 
@@ -317,14 +326,21 @@ final class FailingTeam {
                 offsets.add(new KafkaOffset(feed.name(), stream, next, "", feed.identity()));
             }
             // A frontend that is refused reads the record again, and its consumer repeats the commit.
-            host.loop().schedule(random.nextLong(RETRY_MICROS), () -> Futures.whenDone(
-                    host.loop(), commit(client, offsets), written -> again.run(), refusal -> again.run()));
+            host.loop()
+                    .schedule(
+                            random.nextLong(RETRY_MICROS),
+                            () -> Futures.whenDone(
+                                    host.loop(),
+                                    commit(client, offsets),
+                                    written -> again.run(),
+                                    refusal -> again.run()));
         });
     }
 
     private CompletableFuture<KafkaGroup> commit(BraidClient client, List<KafkaOffset> offsets) {
-        return client.call(new ReadKafkaGroup(name)).thenCompose(stored -> client.groups()
-                .change(name, ticket -> new WriteKafkaGroup(name, stored.withOffsets(offsets), ticket)));
+        return client.call(new ReadKafkaGroup(name))
+                .thenCompose(stored -> client.groups()
+                        .change(name, ticket -> new WriteKafkaGroup(name, stored.withOffsets(offsets), ticket)));
     }
 
     private <T> void persist(SimHost host, Supplier<CompletableFuture<T>> attempt, Consumer<T> next) {
