@@ -12,7 +12,6 @@ import braid.client.ReadOptions;
 import braid.client.SkipOptions;
 import braid.client.Start;
 import braid.link.Futures;
-import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -344,7 +343,7 @@ final class FailingTeam {
     }
 
     private <T> void persist(SimHost host, Supplier<CompletableFuture<T>> attempt, Consumer<T> next) {
-        Futures.whenDone(host.loop(), attempt.get(), next::accept, (BraidException refusal) -> {
+        Futures.whenDone(host.loop(), attempt.get(), next, refusal -> {
             check(refusal.isRetryable(), "A worker was refused for good", name, refusal);
             host.loop().schedule(RETRY_MICROS, () -> persist(host, attempt, next));
         });
