@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -95,10 +95,10 @@ final class ReadRoutes {
         }
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
-        AtomicReference<List<Cursor>> skips = new AtomicReference<>(List.of());
+        List<Cursor> skips = new ArrayList<>();
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
                 start -> groups.onTrimmedThrough(exchange::tellOfTrim)
-                        .onSkips(skips::set)
+                        .onSkips(skips::addAll)
                         .checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
@@ -126,7 +126,7 @@ final class ReadRoutes {
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
         exchange.when(
-                opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips.get()), gate).start());
+                opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
     }
 
     private void join(Exchange exchange) {
