@@ -57,7 +57,9 @@ class GroupSkipTest {
         shell.run("table", "create", "orders", "--partitions", 1, "--streams", 1)
                 .succeeded();
         shell.run("table", "create", "rejects", "--partitions", 1).succeeded();
-        VALUES.forEach(value -> braid.writer().put("orders", "key-" + value, value));
+        for (String value : VALUES) {
+            var unused = braid.writer().put("orders", "key-" + value, value);
+        }
         braid.await(braid.writer().flush());
     }
 
