@@ -25,11 +25,11 @@ import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
 import braid.server.Values;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +125,7 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(
-                opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
+        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
     }
 
     private void join(Exchange exchange) {
