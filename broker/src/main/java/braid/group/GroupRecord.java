@@ -15,6 +15,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.KafkaStart;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.ReadProtocol.Located;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     the whole feed
  * @param epochFloor null unless a worker has asked for higher epochs than the shard's stamps give
  * @param awaitsFeed whether the shards of its feed may still stamp below the moment when it was made. See {@link Losses#closeFeed}
+ * @param skips oldest first, and perhaps no longer in force. See {@link Skips}
  */
 record GroupRecord(
         Kind kind,
@@ -41,7 +43,8 @@ record GroupRecord(
         KafkaGroup kafka,
         @Nullable UncommittedWork uncommitted,
         @Nullable EpochFloor epochFloor,
-        boolean awaitsFeed) {
+        boolean awaitsFeed,
+        List<Skip> skips) {
     static final long NOBODY = 0;
 
     /** From this stamp on, grants have at least this epoch, and epochs rise as stamps do. */
@@ -115,7 +118,7 @@ record GroupRecord(
             List<Member> members,
             List<Seat> seats,
             KafkaGroup kafka) {
-        this(kind, owner, feed, start, members, seats, kafka, null, null, false);
+        this(kind, owner, feed, start, members, seats, kafka, null, null, false, List.of());
     }
 
     @Override
@@ -126,11 +129,11 @@ record GroupRecord(
     GroupRecord with(UncommittedWork work) {
         return work.equals(uncommitted())
                 ? this
-                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor, awaitsFeed);
+                : new GroupRecord(kind, owner, feed, start, members, seats, kafka, work, epochFloor, awaitsFeed, skips);
     }
 
     GroupRecord awaitingFeed(boolean awaits) {
-        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaits);
+        return new GroupRecord(kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaits, skips);
     }
 
     /** Makes all grants from a stamp on have at least an epoch. */
@@ -147,7 +150,8 @@ record GroupRecord(
                         kafka,
                         uncommitted,
                         new EpochFloor(stamp, epoch),
-                        awaitsFeed);
+                        awaitsFeed,
+                        skips);
     }
 
     long epochAt(long stamp) {
@@ -160,16 +164,24 @@ record GroupRecord(
     }
 
     GroupRecord withMembers(List<Member> others) {
-        return new GroupRecord(kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed)
+        return new GroupRecord(
+                        kind, owner, feed, start, others, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips)
                 .with(uncommitted().ofOnly(others));
     }
 
     GroupRecord withOwner(String other) {
-        return new GroupRecord(kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(
+                kind, other, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
+    }
+
+    GroupRecord withSkips(List<Skip> others) {
+        return new GroupRecord(
+                kind, owner, feed, start, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, others);
     }
 
     GroupRecord withSeats(List<Seat> others) {
-        return new GroupRecord(kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(
+                kind, owner, feed, start, members, others, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
@@ -183,7 +195,8 @@ record GroupRecord(
 
     GroupRecord movedTo(Located to) {
         List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
-        return new GroupRecord(kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(
+                kind, owner, feed, to, members, moved, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     /** Returns {@link Located#trimmedThrough} of the group's start, for as long as any stream is reading from the earliest. */
@@ -201,7 +214,8 @@ record GroupRecord(
 
     GroupRecord withTrimmedThrough(long stamp) {
         Located noted = new Located(start.stamp(), start.recoveries(), start.earliestAt(), start.leaderEpochs(), stamp);
-        return new GroupRecord(kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed);
+        return new GroupRecord(
+                kind, owner, feed, noted, members, seats, kafka, uncommitted, epochFloor, awaitsFeed, skips);
     }
 
     @Nullable

@@ -11,6 +11,7 @@ import braid.host.tls.Secrets;
 import braid.link.Futures;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -33,6 +34,8 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.Skip;
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
@@ -125,6 +128,23 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(colleague.groups().show("own"))).isTrue();
         assertThat(isForbidden(colleague.groups().drop("own"))).isTrue();
         assertThat(world.await(colleague.groups().list())).isEmpty();
+    }
+
+    @Test
+    void onlyAnOwnersReaderOfTheFeedOrAnAdminSkipsInAGroup() {
+        BraidClient owner = holderOf("a", "team", Level.READ, "wages");
+        Cursor at = world.await(owner.groups().checkpoints("own", "wages", Start.earliest()))
+                .get(0);
+        SkipChange preview = new SkipChange("own", new Skip("wages", at, "", null), true, GroupTicket.NONE);
+
+        assertThat(isForbidden(holderOf("b", "team", Level.READ, "orders").call(preview)))
+                .isTrue();
+        assertThat(isForbidden(holderOf("c", "rival", Level.READ, "wages").call(preview)))
+                .isTrue();
+        assertThat(isForbidden(holderOf("d", "monitor", Level.SEE, "*").call(preview)))
+                .isTrue();
+        world.await(owner.call(preview));
+        world.await(admin.call(preview));
     }
 
     @Test

@@ -5,6 +5,8 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import braid.model.Cursor;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Skip;
+import braid.protocol.GroupProtocol.SkippedOffset;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -21,6 +23,7 @@ public record GroupView(
         @Nullable Long lagChanges,
         @Nullable Long lagMs,
         List<Stream> streams,
+        List<PendingSkip> skips,
         @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {
 
     /** A group in a list. */
@@ -61,6 +64,24 @@ public record GroupView(
         }
     }
 
+    /** A change that the group is yet to pass over. It has a cursor, or in a Kafka group an offset. */
+    public record PendingSkip(
+            String feed,
+            int stream,
+            @Nullable String cursor,
+            @Nullable Long offset,
+            @Nullable String deadLetters) {
+        static PendingSkip of(Skip skip) {
+            SkippedOffset offset = skip.offset();
+            return new PendingSkip(
+                    skip.feed(),
+                    skip.change().stream(),
+                    offset == null ? skip.change().toString() : null,
+                    offset == null ? null : offset.offset(),
+                    skip.deadLetters().isEmpty() ? null : skip.deadLetters());
+        }
+    }
+
     /** The time of the hand-off at which a stream is held, and the streams that have not reached it. */
     public record Waiting(String handOff, List<Integer> forStreams) {}
 
@@ -83,6 +104,7 @@ public record GroupView(
                 known ? changes : null,
                 known ? millis : null,
                 streams.stream().map(Stream::of).toList(),
+                status.pendingSkips().stream().map(PendingSkip::of).toList(),
                 status.group().trimmedThrough().map(ChangeWriter::time).orElse(null));
     }
 }

@@ -64,6 +64,8 @@ public final class Campaign {
                 RivalPartitioners.run(seed, story);
             } else if (seed % SEEDS_PER_SERIES == 3) {
                 OldDisks.run(seed, story);
+            } else {
+                BadChanges.run(seed, story);
             }
             passed(result);
         } catch (RuntimeException | AssertionError cause) {
