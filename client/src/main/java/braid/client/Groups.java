@@ -124,9 +124,11 @@ public final class Groups {
      * It makes the group if need be. Fails with {@code ALREADY_EXISTS} if the group has had the topic.
      */
     public CompletableFuture<GroupStatus> declare(String group, String topic, Start start) {
-        return SeekPlanner.declaring(client, group, topic, start.forAllStreams())
-                .thenCompose(offsets ->
-                        change(group, ticket -> new DeclareGroup(group, KafkaStart.DECLARED, offsets, ticket)));
+        SeekPlanner planner = SeekPlanner.declaring(client, group, topic, start.forAllStreams());
+        return planner.plan()
+                .thenCompose(plan ->
+                        change(group, ticket -> new DeclareGroup(group, KafkaStart.DECLARED, plan.offsets(), ticket)))
+                .thenApply(planner::withNotice);
     }
 
     /** Makes a Kafka group that starts where its consumers' {@code auto.offset.reset} says, wherever it has not committed. */

@@ -62,13 +62,13 @@ final class SeekPlanner {
         this.preview = preview;
     }
 
-    /** Returns the offsets at which a Kafka group begins a topic. */
-    static CompletableFuture<List<KafkaOffset>> declaring(BraidClient client, String group, String topic, Start start) {
+    /** Returns the planner of the offsets at which a Kafka group begins a topic. */
+    static SeekPlanner declaring(BraidClient client, String group, String topic, Start start) {
         GroupSummary summary = new GroupSummary(group, Kind.KAFKA, List.of(topic), List.of(), "", false);
         SeekPlanner planner =
                 new SeekPlanner(client, summary, SeekOptions.to(start).feed(topic), false);
         planner.isNew = true;
-        return planner.plan().thenApply(SeekGroup::offsets);
+        return planner;
     }
 
     CompletableFuture<SeekGroup> plan() {

@@ -60,11 +60,13 @@ final class Skipper {
     }
 
     private CompletableFuture<Skipped> skip(Change change, Skip skip, boolean preview) {
-        boolean isRepeat = status.pendingSkips().stream()
+        // A group with its own cursors may have gone back in its database since it last reported.
+        boolean isPast = status.isPast(skip) && status.group().kind() != Kind.OWN_CURSORS;
+        boolean isRepeat = status.skips().stream()
                 .anyMatch(known -> known.isOfSameChange(skip)
                         && (deadLetters.isEmpty() || deadLetters.equals(known.deadLetters())));
-        if (isRepeat || status.isPast(skip)) {
-            return completedFuture(new Skipped(change, !isRepeat, status));
+        if (isRepeat || isPast) {
+            return completedFuture(new Skipped(change, status.isPast(skip) && status.pendingSkips().stream().noneMatch(skip::isOfSameChange), status));
         }
         return client.call(new SkipChange(name, skip, true, GroupTicket.NONE))
                 .thenCompose(previewed -> preview
@@ -96,7 +98,10 @@ final class Skipper {
         return deadLetters.isEmpty()
                 ? completedFuture(null)
                 : client.describe(deadLetters)
-                        .thenAccept(table -> require(table.isTable(), "'%s' is a feed, not a table.", deadLetters));
+                        .thenAccept(table -> {
+                            require(table.isTable(), "'%s' is a feed, not a table.", deadLetters);
+                            require(!table.tables().get(0).pinned(), "'%s' is pinned, and takes only Kafka producers' records. Make a table for dead letters with 'braid table create'.", deadLetters);
+                        });
     }
 
     /** The given cursor's own reader judges its history. The group's stream must have the change too, since its checkpoint ends the skip. */

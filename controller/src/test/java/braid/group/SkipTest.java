@@ -16,6 +16,7 @@ import braid.model.Header;
 import braid.model.Limits;
 import braid.model.Partitioner;
 import braid.model.View;
+import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -79,10 +80,26 @@ class SkipTest {
     }
 
     @Test
+    void aGroupWithItsOwnCursorsTakesASkipBehindItsLastReport() {
+        Team.Worker worker = new Team(rig, "copy", true).hire();
+        rig.runFor(3000);
+        worker.leave();
+        Change bad = all.get(7);
+
+        skip("copy", of(bad).deadLetters("rejects"));
+        skip("copy", of(bad).deadLetters("rejects"));
+
+        GroupStatus status = rig.world.await(groups.show("copy"));
+        assertThat(status.skips()).singleElement().matches(status::isPast);
+        assertThat(read(ReadOptions.feed("rejects"))).hasSize(1);
+    }
+
+    @Test
     void nothingIsSkippedIfTheCopyOrTheCursorIsRefused() {
         Change bad = all.get(7);
         rig.world.await(rig.client.admin().createPinnedTable("pinned", 1, Partitioner.ANY));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "pinned", groups.skip("search", of(bad).deadLetters("pinned")));
+        rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "pinned", groups.previewSkip("search", of(bad).deadLetters("pinned")));
         rig.assertRefused(ErrorCode.NOT_FOUND, "absent", groups.skip("search", of(bad).deadLetters("absent")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "copy too", groups.skip("search", of(bad).deadLetters("orders")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "Only a Kafka", groups.skip("search", SkipOptions.offset(0, 1)));
