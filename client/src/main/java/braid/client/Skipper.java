@@ -66,7 +66,10 @@ final class Skipper {
                 .anyMatch(known -> known.isOfSameChange(skip)
                         && (deadLetters.isEmpty() || deadLetters.equals(known.deadLetters())));
         if (isRepeat || isPast) {
-            return completedFuture(new Skipped(change, status.isPast(skip) && status.pendingSkips().stream().noneMatch(skip::isOfSameChange), status));
+            return completedFuture(new Skipped(
+                    change,
+                    status.isPast(skip) && status.pendingSkips().stream().noneMatch(skip::isOfSameChange),
+                    status));
         }
         return client.call(new SkipChange(name, skip, true, GroupTicket.NONE))
                 .thenCompose(previewed -> preview
@@ -97,11 +100,13 @@ final class Skipper {
                 deadLetters);
         return deadLetters.isEmpty()
                 ? completedFuture(null)
-                : client.describe(deadLetters)
-                        .thenAccept(table -> {
-                            require(table.isTable(), "'%s' is a feed, not a table.", deadLetters);
-                            require(!table.tables().get(0).pinned(), "'%s' is pinned, and takes only Kafka producers' records. Make a table for dead letters with 'braid table create'.", deadLetters);
-                        });
+                : client.describe(deadLetters).thenAccept(table -> {
+                    require(table.isTable(), "'%s' is a feed, not a table.", deadLetters);
+                    require(
+                            !table.tables().get(0).pinned(),
+                            "'%s' is pinned, and takes only Kafka producers' records. Make a table for dead letters with 'braid table create'.",
+                            deadLetters);
+                });
     }
 
     /** The given cursor's own reader judges its history. The group's stream must have the change too, since its checkpoint ends the skip. */

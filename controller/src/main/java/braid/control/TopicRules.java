@@ -51,7 +51,7 @@ final class TopicRules {
     void start() {
         editor.serve(
                 SetPartitioner.class,
-                request -> order(request.ticket(), request.table(), feed -> declaring(feed, request.partitioner())));
+                request -> order(request.ticket(), request.table(), feed -> setting(feed, request.partitioner())));
         editor.serve(
                 AllowUnaligned.class,
                 request -> order(
@@ -65,6 +65,14 @@ final class TopicRules {
                         request.feed(),
                         feed -> withoutPrefixes(feed).withEarliest(request.earliest())));
         editor.serve(ProposePartitioner.class, this::narrow);
+    }
+
+    /** A table that learns its partitioner already keeps what it has learnt, or its keys could be split. */
+    private static Feed setting(Feed table, Partitioner partitioner) {
+        Feed declared = declaring(table, partitioner);
+        KeyRule rule = table.keyRule();
+        boolean isLearning = rule == null || rule.declared() == Partitioner.AUTO;
+        return partitioner == Partitioner.AUTO && isLearning ? table : declared;
     }
 
     private static Feed withoutPrefixes(Feed feed) {

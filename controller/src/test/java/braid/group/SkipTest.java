@@ -99,7 +99,8 @@ class SkipTest {
         Change bad = all.get(7);
         rig.world.await(rig.client.admin().createPinnedTable("pinned", 1, Partitioner.ANY));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "pinned", groups.skip("search", of(bad).deadLetters("pinned")));
-        rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "pinned", groups.previewSkip("search", of(bad).deadLetters("pinned")));
+        rig.assertRefused(
+                ErrorCode.INVALID_ARGUMENT, "pinned", groups.previewSkip("search", of(bad).deadLetters("pinned")));
         rig.assertRefused(ErrorCode.NOT_FOUND, "absent", groups.skip("search", of(bad).deadLetters("absent")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "copy too", groups.skip("search", of(bad).deadLetters("orders")));
         rig.assertRefused(ErrorCode.INVALID_ARGUMENT, "Only a Kafka", groups.skip("search", SkipOptions.offset(0, 1)));

@@ -122,7 +122,9 @@ final class GroupCommand {
             GroupView group = client.await(Declarations.run(client.groups(), name, feed, start));
             output().print(
                             group,
-                            feed == null ? "Group '" + name + "' starts where its consumers say." : headline(group) + trimNotice(group));
+                            feed == null
+                                    ? "Group '" + name + "' starts where its consumers say."
+                                    : headline(group) + trimNotice(group));
         }
     }
 

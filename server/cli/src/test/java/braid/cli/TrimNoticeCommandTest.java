@@ -36,7 +36,9 @@ class TrimNoticeCommandTest {
             shell.run("group", "seek", "late", "--to", "earliest", "--force").succeeded();
             assertThat(shell.run("group", "show", "late").succeeded()).contains(NOTICE);
             assertOnlyTheNotice(shell.run("tail", "customers", "--group", "late", "--until-now"));
-            assertThat(shell.run("group", "declare", "billing", "--feed", "customers", "--start", "earliest").succeeded()).contains(NOTICE);
+            assertThat(shell.run("group", "declare", "billing", "--feed", "customers", "--start", "earliest")
+                            .succeeded())
+                    .contains(NOTICE);
         }
     }
 

@@ -60,6 +60,14 @@ final class PartitionersTest extends Story {
     }
 
     @Test
+    void declaringAutoAgainForgetsNoLearntHash() {
+        assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
+        declare(Partitioner.AUTO);
+
+        assertThat(write(1, CONTESTED, LIBRDKAFKA)).containsOnly(INVALID_RECORD);
+    }
+
+    @Test
     void anotherHashIsRefusedOnEveryNodeAndAfterARestart() {
         assertThat(write(0, KEYS, JAVA)).containsOnly(NONE);
         restartAll();
