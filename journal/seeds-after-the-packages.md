@@ -10,6 +10,8 @@ Do 10,000 fresh seeds show a loss or a wrong answer with all of them together?
 | First seed | Commit | Passed | Exit code | Failures |
 | --- | --- | --- | --- | --- |
 | 71000000 | ba98c6af | 1,000 | 0 | |
+| 71001000 | 4877e80e | 999 | 1 | 71001018 |
+| 71600000, only 100 | 0eeb6145 | 100 | 0 | |
 
 A seed took 2.9 s of CPU time on the saturated machine, by the first 510. The profile was flat: the largest single part, the placement planner, had 8%.
 
