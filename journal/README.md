@@ -17,6 +17,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [journal](journal.md) | One journal for each node, in reused files |
 | [batch-interval](batch-interval.md) | One rule for the tick, and why the wait is not 8 ms |
 | [lineage](lineage.md) | Which history a cursor belongs to, after a restore, a forced recovery or uneven trims |
+| [losses-by-cause](losses-by-cause.md) | Closing the known losses by their cause |
 | [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
 
 ## The wait, and speed
@@ -122,6 +123,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [http-proxies](http-proxies.md) | How a cut answer shows as cut behind nginx, and what an EventSource needs |
 | [http-readers](http-readers.md) | Sharing a page's JSON, gzip, and HTTP in the simulation |
 | [http-workers](http-workers.md) | Sharing and fencing over HTTP, with no state in a node |
+| [skipping-one-change](skipping-one-change.md) | Skipping one change |
+| [trim-notice](trim-notice.md) | Telling a late reader that changes are gone |
 
 ## Kafka
 
@@ -157,6 +160,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [debezium-copy-position](debezium-copy-position.md) | Where the Debezium copy resumes, and how it takes a new snapshot |
 | [debezium-loses-no-deletes](debezium-loses-no-deletes.md) | A Debezium recipe that loses no deletes |
 | [debezium-snapshots](debezium-snapshots.md) | Telling Debezium's snapshots apart |
+| [postgres-capture](postgres-capture.md) | Capturing PostgreSQL |
 
 ## Security
 
@@ -170,6 +174,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 
 | Entry | Subject |
 | --- | --- |
+| [quick-tests](quick-tests.md) | One queue for all tests |
 | [audit](audit.md) | The independent check of the promises, on real processes |
 | [auditing-losses](auditing-losses.md) | How the audit judges recoveries, restores and one-way cuts under load |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
@@ -178,9 +183,12 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-simulation](kafka-simulation.md) | The Kafka frontend in the simulation, and what that found |
 | [flaky-tests](flaky-tests.md) | Tests that failed now and then |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
+| [second-reading](second-reading.md) | A second reading of the tests that changed after 0.6.1 |
 | [seeds-after-060](seeds-after-060.md) | Fresh seeds after the fixes to 0.6.0 |
+| [seeds-after-the-packages](seeds-after-the-packages.md) | Fresh seeds after the known bugs were closed by their causes |
 | [costs-of-050](costs-of-050.md) | What the fixes cost, and which time bounds hold |
 | [costs-of-060](costs-of-060.md) | What removing the causes of losses cost |
+| [costs-of-the-packages](costs-of-the-packages.md) | What closing the losses cost |
 | [runs-of-030](runs-of-030.md) | The commits and earlier runs behind the figures |
 
 ## Accounts of past work
@@ -196,5 +204,4 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [names](names.md) | Former names of classes |
 | [second-fixes-after-060](second-fixes-after-060.md) | The second session of fixes after 0.6.0 |
 | [third-fixes-after-060](third-fixes-after-060.md) | The third session of fixes after 0.6.0 |
-| [trim-notice](trim-notice.md) | Telling a late reader that changes are gone |
 | [work-set-aside](work-set-aside.md) | The work after 0.6.0 that was set aside |
