@@ -39,7 +39,7 @@ Reading the new code found more than the storms did:
 | --- | --- |
 | The word of `accept-move` passed to a copy of the folder, which then led alone and stopped the sound nodes | Fixed |
 | The manual's order for salvaging several eras set a key back | The advice is gone |
-| `salvage --all` into a table that has been trimmed left the lost write out, or repeated old ones | See [bugs](bugs/README.md) |
+| `salvage --all` into a table that has been trimmed left the lost write out, or repeated old ones | Fixed |
 | `table set --partitioner auto` forgot the learnt hash, and keys were split | Fixed |
 | A skip behind the last report of a group with its own cursors did nothing; a declaration gave no notice of trims | Fixed |
 | Kafka's reset to a skipped offset is moved past it; a declared start in the future means the latest | Listed, without tests |
