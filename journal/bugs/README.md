@@ -421,6 +421,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [safe-to-stop-with-followers-cut-apart](safe-to-stop-with-followers-cut-apart.md) | A leader was called safe to stop while its followers could not reach each other |
 | [salvage-from-before-a-recovery](salvage-from-before-a-recovery.md) | A salvage from before a second recovery lost its newer value |
 | [salvage-of-a-refused-node-found-nothing](salvage-of-a-refused-node-found-nothing.md) | The salvage of a refused node found nothing, and succeeded |
+| [salvage-of-all-after-a-trim](salvage-of-all-after-a-trim.md) | After any trim, a `salvage --all` either left the lost writes out or repeated expired ones |
 | [salvage-printed-too-little](salvage-printed-too-little.md) | `node salvage` printed too little, and succeeded |
 | [salvage-replaced-newer-values](salvage-replaced-newer-values.md) | A salvage saved old values over newer ones, and after 0.3.0 repeated kept changes |
 | [salvage-rule-lost-an-earlier-recovery](salvage-rule-lost-an-earlier-recovery.md) | The rule for a salvage lost the writes of an earlier recovery |

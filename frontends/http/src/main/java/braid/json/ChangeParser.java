@@ -102,13 +102,28 @@ public final class ChangeParser {
         if (!delete && value == null) {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
-        if (salvaged != null) {
-            addHeader(Salvaged.HEADER, Bytes.utf8(salvaged.id()));
+        ChangeInput change = toChange();
+        return salvaged == null ? change : withId(salvaged);
+    }
+
+    /** The change itself is known to be within the limits. */
+    private ChangeInput withId(Salvaged origin) {
+        try {
+            addHeader(Salvaged.HEADER, Bytes.utf8(origin.id()));
+            return new ChangeInput(toChange().encoded(), origin);
+        } catch (BraidException pastLimit) {
+            throw new BraidException(
+                    pastLimit.code(),
+                    ("%s The header %s takes it past that limit. Move the line to a file of its own, remove its field \"%s\", and put"
+                                    + " it once. It is then saved over any newer value.")
+                            .formatted(pastLimit.getMessage(), Salvaged.HEADER, Salvaged.FIELD));
         }
-        ChangeInput change = timestamp == null
+    }
+
+    private ChangeInput toChange() {
+        return timestamp == null
                 ? new ChangeInput(requireNonNull(key), value, headers)
                 : ChangeInput.ofRecord(key, partition, value, headers, timestamp);
-        return salvaged == null ? change : new ChangeInput(change.encoded(), salvaged);
     }
 
     private @Nullable String nextName(Set<String> seen) throws IOException {

@@ -56,6 +56,11 @@ final class SalvageFilter {
     /** A pinned table may have a key in several partitions, which have no order among them. */
     private record Key(int partition, Bytes bytes) {}
 
+    /** One shard's log, as one salvage has printed it. The stamps of its lines can be compared. */
+    private record Log(int shard, long keptThrough, int lastRecovery) {}
+
+    private record Line(Log log, long stamp, @Nullable SalvagedKey key) {}
+
     private static final int KEYS_SHOWN = 10;
 
     private final BraidClient client;
@@ -67,10 +72,15 @@ final class SalvageFilter {
     private final Map<Id, Integer> lineOfId = new HashMap<>();
     private final Map<Key, SalvagedKey> keys = new LinkedHashMap<>();
 
-    /** By salvaged line. Null for a line without a key. */
-    private final List<@Nullable SalvagedKey> keyOfLine = new ArrayList<>();
+    private final List<Line> lines = new ArrayList<>();
 
-    /** The lines that the table has, or that repeat an earlier line. */
+    /**
+     * The stamp of each log's first line that the table still has in its original place. The histories are the same up to there, and
+     * retention has removed nothing after it, since it trims a shard from its start.
+     */
+    private final Map<Log, Long> firstShared = new HashMap<>();
+
+    /** The lines that the table has or has had, or that repeat an earlier line. */
     private final BitSet present = new BitSet();
 
     private long leastKept = Long.MAX_VALUE;
@@ -97,7 +107,7 @@ final class SalvageFilter {
             return;
         }
         ChangeFormat change = input.decode();
-        int line = keyOfLine.size();
+        int line = lines.size();
         // A change that was salvaged before, and lost again, has several ids.
         List<Id> ids = idsIn(change.headers(), checksum(change.key(), change.value()));
         int first = Objects.requireNonNullElse(lineOf(ids), line);
@@ -117,12 +127,13 @@ final class SalvageFilter {
                     new Key(partition, Bytes.of(change.key().copy())), unused -> new SalvagedKey(shard.recoveredAt()));
             key.onlyKeptThrough(kept);
         }
-        keyOfLine.add(key);
+        Log log = new Log(salvaged.shard(), salvaged.keptThrough(), salvaged.lastRecovery());
+        lines.add(new Line(log, salvaged.stamp(), key));
     }
 
     /** Reads the table from where the histories parted. Throws if the operator has yet to decide. */
     void compare() throws InterruptedIOException {
-        if (keyOfLine.isEmpty()) {
+        if (lines.isEmpty()) {
             return;
         }
         awaitLateWrites();
@@ -138,8 +149,10 @@ final class SalvageFilter {
                         1000);
             }
             hasExpired = true;
-            keys.values().forEach(SalvagedKey::onUnknownChanges);
             read(Start.earliest());
+            IntStream.range(0, lines.size())
+                    .filter(line -> hasExpiredFromTheTable(lines.get(line)))
+                    .forEach(present::set);
         }
         requireChoice(Obstacle.NEWER, outdated, "--outdated", "The table has newer changes of %s.");
         requireChoice(
@@ -147,7 +160,7 @@ final class SalvageFilter {
                 doubtful,
                 "--doubtful",
                 hasExpired
-                        ? "Retention has removed changes since the recovery, so it is not known what the table has had of %s."
+                        ? "Retention has removed changes of the table, and it is not known whether the table has had the lines of %s, or newer changes."
                         : "The table has changes from before its last recovery, or from another salvage, that may be older or newer than the lines of %s.");
     }
 
@@ -237,6 +250,9 @@ final class SalvageFilter {
                 new Id(new Salvaged.Place(change.stamp(), change.partition(), change.sequence()), checksum));
         Integer line = original != null ? original : lineOf(ids);
         SalvagedKey key = change.hasKey() ? keys.get(new Key(change.partition(), change.key())) : null;
+        if (original != null && lines.get(original).stamp() == change.stamp()) {
+            firstShared.merge(lines.get(original).log(), change.stamp(), Math::min);
+        }
         if (line != null) {
             savedTwice += present.get(line) ? 1 : 0;
             present.set(line);
@@ -256,15 +272,21 @@ final class SalvageFilter {
                 .orElse(null);
     }
 
-    private Obstacle obstacleTo(int line) {
-        SalvagedKey key = keyOfLine.get(line);
-        return key != null ? key.obstacleTo(line) : hasExpired ? Obstacle.DOUBTFUL : Obstacle.NONE;
+    private boolean hasExpiredFromTheTable(Line line) {
+        return line.stamp() < firstShared.getOrDefault(line.log(), Long.MIN_VALUE);
+    }
+
+    private Obstacle obstacleTo(int number) {
+        Line line = lines.get(number);
+        boolean hasGap = hasExpired && !firstShared.containsKey(line.log());
+        SalvagedKey key = line.key();
+        return key != null ? key.obstacleTo(number, hasGap) : hasGap ? Obstacle.DOUBTFUL : Obstacle.NONE;
     }
 
     private void requireChoice(Obstacle obstacle, @Nullable Choice choice, String option, String finding) {
-        Set<@Nullable SalvagedKey> held = IntStream.range(0, keyOfLine.size())
+        Set<@Nullable SalvagedKey> held = IntStream.range(0, lines.size())
                 .filter(line -> !present.get(line) && obstacleTo(line) == obstacle)
-                .mapToObj(keyOfLine::get)
+                .mapToObj(line -> lines.get(line).key())
                 .collect(Collectors.toCollection(HashSet::new));
         if (choice == null && !held.isEmpty()) {
             throw new BraidException(

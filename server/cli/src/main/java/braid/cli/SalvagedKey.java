@@ -30,11 +30,6 @@ final class SalvagedKey {
         keptThrough = Math.min(keptThrough, stamp);
     }
 
-    /** Retention has removed changes that may have been of this key. */
-    void onUnknownChanges() {
-        obstacle = Obstacle.DOUBTFUL;
-    }
-
     /**
      * The table has a line of the file.
      *
@@ -61,8 +56,10 @@ final class SalvagedKey {
         }
     }
 
-    Obstacle obstacleTo(int line) {
-        return obstacle == Obstacle.NONE && line < lastLinePresent ? Obstacle.DOUBTFUL : obstacle;
+    /** Takes whether retention may have removed changes from after the histories parted. A line that the table has is later than those. */
+    Obstacle obstacleTo(int line, boolean hasGap) {
+        boolean isInDoubt = lastLinePresent < 0 ? hasGap : line < lastLinePresent;
+        return obstacle == Obstacle.NONE && isInDoubt ? Obstacle.DOUBTFUL : obstacle;
     }
 
     /** Returns whether a salvaged line was saved after the key's last change from after the recovery. */

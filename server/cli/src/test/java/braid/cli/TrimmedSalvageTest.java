@@ -1,0 +1,119 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.json.Salvaged;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The file has all of a replica's changes, as {@code salvage --all} prints them, and the table has trimmed the first two. */
+class TrimmedSalvageTest {
+    @TempDir
+    Path folder;
+
+    private final List<String> lines = new ArrayList<>();
+    private LocalCluster cluster;
+    private Shell shell;
+    private long lastStamp;
+
+    @BeforeEach
+    @Timeout(120)
+    void writeAndTrim() throws Exception {
+        cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(1));
+        shell = new Shell(cluster.servers());
+        shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+        writeToBoth("stock", "old");
+        writeToBoth("paid", "once");
+        shell.run("cluster", "set", "--retention", "1s", "--force").succeeded();
+        while (!hasExpired(lastStamp)) {
+            Thread.sleep(200);
+        }
+        shell.run("cluster", "set", "--retention", "1d", "--force").succeeded();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void onlyTheLostChangeIsSavedAndOnlyOnce() throws Exception {
+        writeToBoth("stock", "new");
+        addLine("lost", "acknowledged", lastStamp + 1);
+
+        shell.run("put", "orders", "--file", file()).succeeded();
+        shell.run("put", "orders", "--file", file(), "--doubtful", "save").succeeded();
+
+        assertThat(table()).containsExactly("stock=new", "lost=acknowledged");
+    }
+
+    @Test
+    void aNewerChangeStillHoldsBackALostOne() throws Exception {
+        writeToBoth("stock", "new");
+        addLine("paid", "lost", lastStamp + 1);
+        shell.run("put", "orders", "paid", "newer").succeeded();
+
+        shell.run("put", "orders", "--file", file()).failedWith(ErrorCode.CONFLICT, "('paid')", "--outdated");
+    }
+
+    @Test
+    void nothingIsSavedUnaskedIfTheTableHasNoLineLeft() throws Exception {
+        addLine("lost", "acknowledged", lastStamp + 1);
+
+        shell.run("put", "orders", "--file", file()).failedWith(ErrorCode.CONFLICT, "Retention", "--doubtful");
+
+        assertThat(table()).isEmpty();
+    }
+
+    private boolean hasExpired(long stamp) {
+        try (BraidClient client = BraidClient.connect(cluster.servers());
+                Reader reader = client.reader(ReadOptions.feed("orders").from(Start.afterStamp(stamp - 1)))) {
+            reader.poll(Duration.ofSeconds(10));
+            return false;
+        } catch (BraidException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+            return true;
+        }
+    }
+
+    private void writeToBoth(String key, String value) {
+        try (BraidClient client = BraidClient.connect(cluster.servers())) {
+            lastStamp = client.await(client.writer().put("orders", key, value)).stamp();
+        }
+        addLine(key, value, lastStamp);
+    }
+
+    private void addLine(String key, String value, long stamp) {
+        lines.add("{\"key\": \"%s\", \"value\": \"%s\", \"salvaged\": \"%s\"}"
+                .formatted(key, value, new Salvaged(0, 7, stamp, 0, lines.size(), Stamps.NONE, 0)));
+    }
+
+    private Path file() throws IOException {
+        return Files.write(folder.resolve("orders.jsonl"), lines);
+    }
+
+    private List<String> table() {
+        return shell.run("tail", "orders", "--until-now", "--json").jsonLines().stream()
+                .map(change ->
+                        change.get("key").asText() + "=" + change.get("value").asText())
+                .toList();
+    }
+}
