@@ -38,14 +38,32 @@ Reading the new code found more than the storms did:
 | Find | State |
 | --- | --- |
 | The word of `accept-move` passed to a copy of the folder, which then led alone and stopped the sound nodes | Fixed |
-| The manual's order for salvaging several eras set a key back | The advice is gone |
-| `salvage --all` into a table that has been trimmed left the lost write out, or repeated old ones | Fixed |
+| The manual's order for salvaging several eras set a key back | The advice is gone, and the cause is listed |
+| `salvage --all` into a table that has been trimmed left the lost write out, or repeated old ones | [Fixed](bugs/salvage-of-all-after-a-trim.md) if the table still has one of the shard's lines, and otherwise listed |
 | `table set --partitioner auto` forgot the learnt hash, and keys were split | Fixed |
 | A skip behind the last report of a group with its own cursors did nothing; a declaration gave no notice of trims | Fixed |
 | Kafka's reset to a skipped offset is moved past it; a declared start in the future means the latest | Listed, without tests |
 | `node admit` of a hash that no host has reports success; a Kafka group without a commit cannot skip its first record | Open |
 
-## A test that failed on the way
+## The scripts of earlier bugs
+
+They ran once each on 15604af0, without their controls. The changed steps are those of the changelog. Of the scripts that were not run, 18 fail on 0.6.1 too.
+
+| Result | Scripts |
+| --- | --- |
+| Right as written | 145 |
+| Right with changed steps | 34 |
+| Failed on 0.6.1 too, in my run | 3 |
+| Regressions | 0 |
+| Failed, cause not settled | 0 |
+| Not run | 75 (18 of them are known to fail on 0.6.1) |
+
+## Tests that failed on the way
+
+**`FloodsTest` failed in one of five whole runs, and the cause is not established.** After the floods, a request to node 0 got no reply in time. No node had ended. Node 0 had just caught up from a checkpoint and
+taken its leaderships back, and was still reading history. The machine's load was about 130, and the host withheld 18% of the CPU. The request was probably the last `group show`, of 4,096 streams. `LagMeter`
+refuses new counts after 10 s, but waits for those that are under way, so a slow history read can hold the answer past the client's patience. That code is as in 0.6.1. Nothing was changed for it, in the system or in the test, and the next
+whole run had the machine to itself. To try: answer at the deadline with the streams that are done.
 
 `IntakeOutagesTest` asked for the shard's leader in order to mend its disks, and there was none. With syncs of up to 700 ms a commit had taken 2 s, and the leader had handed over, as it should. The
 same seed draws other times on 0.6.1. The test now keeps its list of voters, and asserts what it did.
