@@ -276,6 +276,21 @@ public interface Catalog {
         return settings == null ? Long.MAX_VALUE : settings.retentionMillis();
     }
 
+    /** Returns the {@link #settings()} with each table's own, or null while there are none. */
+    @Nullable
+    RetentionRules rules();
+
+    /** Returns the shortest time for which any table is kept. */
+    default long shortestRetentionMillis() {
+        RetentionRules rules = rules();
+        return rules == null ? Long.MAX_VALUE : rules.shortestMillis();
+    }
+
+    /** Returns the tables that were dropped. */
+    DroppedTables droppedTables();
+
+    Edition edition();
+
     /** Finds a feed, and says {@code NOT_FOUND} only after making sure that this copy is not merely behind. */
     default CompletableFuture<Feed> require(Function<Catalog, @Nullable Feed> lookUp, String description) {
         Feed known = lookUp.apply(this);

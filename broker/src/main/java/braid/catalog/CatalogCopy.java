@@ -94,6 +94,8 @@ public final class CatalogCopy implements Catalog {
     private long version = Stamps.NONE;
     private long bytes;
     private long drops;
+    private @Nullable RetentionRules rules;
+    private @Nullable DroppedTables droppedTables;
     private final CompletableFuture<Void> current = new CompletableFuture<>();
 
     /** Reads the disk, and refuses one that belongs to another node. */
@@ -278,6 +280,22 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
+    public @Nullable RetentionRules rules() {
+        if (rules == null) {
+            rules = RetentionRules.in(this);
+        }
+        return rules;
+    }
+
+    @Override
+    public DroppedTables droppedTables() {
+        if (droppedTables == null) {
+            droppedTables = DroppedTables.in(this);
+        }
+        return droppedTables;
+    }
+
+    @Override
     public @Nullable Feed feed(String name) {
         return feedsByName.get(name);
     }
@@ -410,6 +428,7 @@ public final class CatalogCopy implements Catalog {
         return version;
     }
 
+    @Override
     public Edition edition() {
         return new Edition(charter.epoch(), branch.number(), version);
     }
@@ -561,6 +580,8 @@ public final class CatalogCopy implements Catalog {
         List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts)
                 .forEach(Map::clear);
         tables = null;
+        rules = null;
+        droppedTables = null;
         slow = Set.of();
         recoveries = List.of();
         bytes = 0;
@@ -597,6 +618,10 @@ public final class CatalogCopy implements Catalog {
         } else if (key.startsWith(Schema.FEED.prefix())) {
             drops += fact.isRemoved() ? 1 : 0;
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
+        } else if (Stream.of(Schema.SETTINGS, RetentionRules.OF_TABLE, DroppedTables.KIND)
+                .anyMatch(kind -> key.startsWith(kind.prefix()))) {
+            rules = null;
+            droppedTables = null;
         } else if (key.startsWith(Schema.SLOW.prefix())) {
             slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {

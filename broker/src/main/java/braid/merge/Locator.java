@@ -165,7 +165,8 @@ public final class Locator {
      */
     private CompletableFuture<Located> earliest(Feed feed, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
-        return highest(shards, FixStart::new)
+        PartitionSet tables = feed.allPartitions();
+        return highest(shards, shard -> new FixStart(shard, tables))
                 .thenCompose(stamp -> stamp == Stamps.NONE
                         ? completedFuture(new Located(start, 0))
                         : closePast(stamp, feed, views, shards)

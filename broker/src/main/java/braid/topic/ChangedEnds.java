@@ -10,11 +10,11 @@ import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
 import braid.protocol.KafkaChecks.StreamEnd;
-import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.Shards;
@@ -94,7 +94,9 @@ final class ChangedEnds {
 
     private CompletableFuture<Ends> count() {
 
-        long trimmed = ExpiryCheck.trimmedThrough(shard);
+        TableStamps trims = shard.logs().history().trims();
+        long trimmed =
+                feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
         return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
                 .thenApply(changed -> new Ends(through, changed, trimmed, 0));
     }
