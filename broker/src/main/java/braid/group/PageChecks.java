@@ -55,10 +55,7 @@ final class PageChecks {
 
     /** Answers the questions of other nodes' coordinators. */
     void serve(Shards shards) {
-        shards.serve(
-                ReadTrimmed.class,
-                (shard, read) ->
-                        completedFuture(Trimmed.of(shard.logs().history().trims())));
+        shards.serve(ReadTrimmed.class, (shard, read) -> completedFuture(Trimmed.of(ExpiryCheck.trimsOf(shard))));
         shards.serve(
                 FindExpired.class,
                 (shard, find) -> Futures.all(IntStream.range(0, find.unread().size())

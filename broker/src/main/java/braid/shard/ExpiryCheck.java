@@ -10,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 public final class ExpiryCheck {
     private ExpiryCheck() {}
 
+    /** Returns for each table a stamp above which the shard has kept every change. */
+    public static TableStamps trimsOf(Shard shard) {
+        return shard.logs().history().trims();
+    }
+
     /** Fails with {@code CURSOR_EXPIRED} exactly if a {@link MergerSubscription} from this position would. */
     public static CompletableFuture<?> requireKept(
             Shard shard, PartitionSet partitions, Position position, long earliestAt, Stretch stretch, int recoveries) {

@@ -15,6 +15,7 @@ import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
 import braid.protocol.KafkaChecks.StreamEnd;
+import braid.shard.ExpiryCheck;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.Shards;
@@ -94,7 +95,7 @@ final class ChangedEnds {
 
     private CompletableFuture<Ends> count() {
 
-        TableStamps trims = shard.logs().history().trims();
+        TableStamps trims = ExpiryCheck.trimsOf(shard);
         long trimmed =
                 feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
         return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))

@@ -77,9 +77,11 @@ final class SettingsEditor {
                     requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
                     requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
             // A cluster whose trims are paused keeps everything. Only the limits that the operator gives are vouched
-            // for.
-            boolean givesLimits =
-                    asked.retentionMillis() != null && (asked.retentionBytes() != null || !after.limitsSize());
+            // for, and no table's own is among them.
+            RetentionRules rules = catalog.rules();
+            boolean givesLimits = (rules == null || rules.areUniform())
+                    && asked.retentionMillis() != null
+                    && (asked.retentionBytes() != null || !after.limitsSize());
             ClusterSettings before = mayBePaused() && !givesLimits ? null : catalog.settings();
             boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
             boolean endsAPause = before == null;

@@ -11,15 +11,15 @@ final class TableRoutesTest extends FrontendFixture {
     void keepingLessAndDroppingArePreviewedUntilTheyAreForced() {
         String path = "/v1/tables/" + table;
         curl.post(changes, lines(0, 20)).ok();
-        assertThat(curl.send("PATCH", path, "{\"retention\": \"30d\"}")
+        assertThat(curl.post(path + "/set", "{\"retention\": \"30d\"}")
                         .ok()
                         .get("retention")
                         .asText())
                 .isEqualTo("30d");
-        var preview = curl.send("PATCH", path, "{\"retention_size\": \"1GiB\"}").ok();
+        var preview = curl.post(path + "/set", "{\"retention_size\": \"1GiB\"}").ok();
         assertThat(preview.get("applied").asBoolean()).isFalse();
         assertThat(preview.get("retention_size").asText()).isEqualTo("none");
-        curl.send("PATCH", path, "{\"retention\": \"soon\"}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "soon");
+        curl.post(path + "/set", "{\"retention\": \"soon\"}").isRefusal(400, ErrorCode.INVALID_ARGUMENT, "soon");
 
         assertThat(curl.post(path + "/drop", "{}").ok().at("/removes/changes").asInt())
                 .isEqualTo(20);

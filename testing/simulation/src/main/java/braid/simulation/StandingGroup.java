@@ -19,6 +19,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Sync;
+import braid.shard.ExpiryCheck;
 import braid.simulation.check.Write;
 import braid.testing.World;
 import java.util.List;
@@ -89,7 +90,7 @@ final class StandingGroup {
     private long trimmedThrough(Table table, int shard) {
         return cluster.leaderOf(shard)
                 .map(leader -> SimCluster.shardOn(leader, shard))
-                .map(replica -> replica.logs().history().trims().of(table.id()))
+                .map(replica -> ExpiryCheck.trimsOf(replica).of(table.id()))
                 .orElse(0L);
     }
 

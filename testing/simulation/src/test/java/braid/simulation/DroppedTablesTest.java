@@ -30,6 +30,7 @@ class DroppedTablesTest extends Story {
         startWithClicks(TableRetention.DEFAULT);
         GroupOptions options = GroupOptions.of("ads", "clicks").startingAt(Start.latest());
         GroupWorker worker = world.await(cluster.operator.joinAsync(options));
+        GroupWorker standby = world.await(cluster.operator.joinAsync(options));
         pass(2);
         assertThat(world.await(admin().previewDropTable("clicks").thenCompose(admin()::groupsStoppedBy)))
                 .containsExactly("ads");
@@ -37,6 +38,7 @@ class DroppedTablesTest extends Story {
         drop();
         pass(10);
         assertRefused(ErrorCode.NOT_FOUND, worker::poll);
+        assertRefused(ErrorCode.NOT_FOUND, standby::poll);
         world.await(admin().createTable("clicks", 20, "", 1));
         cluster.nodes.forEach(SimNode::restart);
         pass(60);
