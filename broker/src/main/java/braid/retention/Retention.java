@@ -17,7 +17,7 @@ import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.FindSizeTrim;
+import braid.shard.ShardProtocol.FindTrim;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
@@ -295,18 +295,13 @@ public final class Retention {
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
-    public CompletableFuture<Stamped> findSizeTrim(Shard shard, FindSizeTrim request) {
-        TableStamps starts = shard.marks().startsAt(request.earliestAt(), request.partitions());
-        List<Alike> suspects =
-                alike(request.partitions(), ledgerOf(shard).lapsedThrough(shard, request.partitions())).stream()
-                        .filter(part -> starts.highestIn(part.partitions) > part.lapsed
-                                && mayBeTrimmedBySize(starts.highestIn(part.partitions), part.rule))
-                        .toList();
-        return lastChanges(shard, suspects, starts)
-                .thenApply(lasts -> new Stamped(lasts.entrySet().stream()
-                        .filter(last -> last.getValue() > last.getKey().lapsed)
-                        .mapToLong(Map.Entry::getValue)
-                        .reduce(Stamps.NONE, Math::max)));
+    /** Tells what a start at the earliest lacks, whatever has removed it. What the start passes over counts as removed. */
+    public CompletableFuture<Stamped> findTrim(Shard shard, FindTrim request) {
+        return KeptChanges.earliestAfter(
+                        shard.marks().startsAt(request.earliestAt(), request.partitions()),
+                        shard.logs(),
+                        request.partitions())
+                .thenApply(Stamped::new);
     }
 
     /** A trim by age can be ahead of its record, as on full disks. So where a limit may only have been lifted, the date must agree. */
