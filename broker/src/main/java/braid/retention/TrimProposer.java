@@ -148,7 +148,7 @@ final class TrimProposer {
 
     /** Notes when the open file got its first change. Followers do too, since they may lead next. */
     void watchOpenFile(Shard shard, RetentionRules rules) {
-        fileSpanMillis = fileSpanMillis(shard, rules);
+        fileSpanMillis = shard.replica().isLeader() ? fileSpanMillis(shard, rules) : Long.MAX_VALUE;
         long openStart = shard.logs().history().latest().openStart();
         if (shard.logs().lastStamp() > openStart && watchedStart != openStart) {
             isFirstWatched = watchedStart < 0;

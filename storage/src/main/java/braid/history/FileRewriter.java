@@ -32,6 +32,7 @@ public final class FileRewriter {
     /** By the start of a file, when it was last rewritten. */
     private final NavigableMap<Long, Long> rewrittenAtMillis = new TreeMap<>();
 
+    private CompletableFuture<?> replacing = CompletableFuture.completedFuture(null);
     private boolean busy;
 
     FileRewriter(Archive archive, int shard, History history, Inventory inventory, HistoryWriter writer) {
@@ -68,6 +69,11 @@ public final class FileRewriter {
                             },
                             damaged -> busy = false);
                 });
+    }
+
+    /** Is not done while a file may have changed without the loop knowing. */
+    CompletableFuture<?> replacing() {
+        return replacing;
     }
 
     /** Deletes what a rewrite has left unfinished. Blocks. */
@@ -120,7 +126,7 @@ public final class FileRewriter {
     }
 
     private CompletableFuture<Boolean> replace(long start, Summary summary) {
-        return archive.writer(shard)
+        CompletableFuture<Boolean> replaced = archive.writer(shard)
                 .submit(() -> writer.replace(start, draftName))
                 .thenApply(file -> {
                     inventory.onReplaced(file);
@@ -130,6 +136,8 @@ public final class FileRewriter {
                     rewrittenAtMillis.put(start, archive.clock().millis());
                     return true;
                 });
+        replacing = replaced;
+        return replaced;
     }
 
     /** Writes and syncs the new file, and returns its summary, or nothing if there is no room. Runs on a worker. */

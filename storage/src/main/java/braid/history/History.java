@@ -375,6 +375,8 @@ public final class History {
                 }
                 if (!(Futures.cause(error) instanceof DamageException found)) {
                     return CompletableFuture.failedFuture(error);
+                } else if (!rewriter.replacing().isDone()) {
+                    return rewriter.replacing().thenCompose(replaced -> guarded(job));
                 } else if (deleted || used.edition() != edition || used.trimmedThrough() != trimmedThrough()) {
                     return guarded(job); // The file may have gone for a good reason.
                 }

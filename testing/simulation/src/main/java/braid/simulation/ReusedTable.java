@@ -47,12 +47,12 @@ final class ReusedTable {
     private @Nullable CompletableFuture<?> step;
     private boolean isMadeAnew;
 
-    ReusedTable(SimCluster cluster, BraidClient oldClient, MarkedValues oldValues, Consumer<String> log) {
+    ReusedTable(SimCluster cluster, Admin admin, BraidClient oldClient, MarkedValues oldValues, Consumer<String> log) {
         this.cluster = cluster;
         this.oldClient = oldClient;
         this.oldValues = oldValues;
         this.log = log;
-        this.admin = cluster.operator.admin().unaligned();
+        this.admin = admin;
         this.oldIdentity = cluster.world.await(admin.createTable(NAME, 6)).identity();
         cluster.world.await(writeOld()); // From now on that writer means this table.
         this.oldCursor = readAll().get(0).cursor();

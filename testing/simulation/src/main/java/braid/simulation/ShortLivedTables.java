@@ -33,8 +33,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds tables that lose their history to a run that otherwise trims nothing, so the other readers show that nothing else is lost.
- * {@code clicks} has a short retention or a small size, and shares a feed with {@code invoices}, which keeps all. {@code drafts} is dropped, and made anew.
+ * Adds tables that lose their history to a run, whose other readers show that nothing else is lost.
+ * {@code clicks} has a short retention or a small size, and shares a feed with {@code invoices}, which keeps all, whatever the cluster's retention. {@code drafts} is dropped, and made anew.
  *
  * <p>A reader of that feed from its earliest change must get every invoice, and every click that was sent after it opened, with no gap. Or it must
  * be told that its cursor has expired. In the end no replica's history holds a draft, nor a click if those have a retention by time.
@@ -81,13 +81,18 @@ final class ShortLivedTables implements Readers {
         this.lasting = new MarkedValues(random);
         log.accept("clicks have " + retention);
         cluster.world.await(admin.keeping(retention).createTable("clicks", 6, "", 2));
-        cluster.world.await(admin.createTable("invoices", 6));
-        this.drafts = new ReusedTable(cluster, client, passing, log);
+        if (cluster.plan.trims()) {
+            cluster.history.allowTrimsByTable();
+        }
+        Admin keepingAll = cluster.plan.trims() ? admin.keeping(TableRetention.of(Duration.ofDays(1))) : admin;
+        cluster.world.await(keepingAll.createTable("invoices", 6));
+        this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
         cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
     }
 
     /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
     static void raiseOrReset(SimCluster cluster, Table table, Consumer<String> log) {
+        cluster.history.allowTrimsByTable();
         Admin admin = cluster.operator.admin();
         long millis = cluster.plan.policy().retention().toMillis() * cluster.pick(List.of(0, 2, 100));
         log.accept("the retention of " + table.name() + " to " + millis + " ms");
