@@ -312,7 +312,8 @@ public final class Shards {
         serve(Count.class, Shards::count);
         serve(NoteDrops.class, DropNotes::note);
         LossJudge.serve(this, context.catalog());
-        ShardDates.serve(this, context.catalog());
+        ShardDates.serve(this);
+        ShiftTeller.start(context);
         ClockSurvey.serve(this, context);
         RecoveredSpans.serve(this, context);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.Reader;
+import braid.testing.postgres.Postgres;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
@@ -111,7 +112,7 @@ abstract class Captures extends Copies {
     }
 
     String connector(String example, String... settings) throws IOException {
-        return configure(example, "database.port=" + postgres.port, String.join("\n", settings))
+        return configure(example, "database.port=" + postgres.port(), String.join("\n", settings))
                 .toString();
     }
 
