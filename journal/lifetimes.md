@@ -38,6 +38,8 @@ So it stays as it is, and is asked once for each retention that some table has.
 | `ExpiryWatch`, `ChangedEnds` | Took one stamp as the sign of a new trim. A table can be trimmed below another's point, so they take a digest or a sum. |
 | `Pruner` | Counts kept changes by table, and asks for the trims again after counting. |
 | `Offers`, `Partitioners` | Unchanged. The first reads whole files, and the second only what earlier releases stored. |
+| A Kafka group in doubt after a loss | May bring back a topic for the longest retention, since that long its records are kept. |
+| Kafka's `Caller` | Kept a table for as long as the catalog's epoch. A drop now ends that too. |
 | Salvage | Starts at the table's own trim point, and passes over a file that was copied without the table. |
 
 The readiness tree lists a shard's tables by taking each branch of one table whole, so writes keep no list of tables.
@@ -47,7 +49,7 @@ The readiness tree lists a shard's tables by taking each branch of one table who
 - Only the catalog's record of dropped ids lets a node discard changes. A table that a copy merely lacks may be new, or lost.
 - A leader that is cut off from the catalog would acknowledge a new table's writes into the dropped one of that name. So a name's next use waits until every shard has logged the drop (`DropNotes`). The drop itself waits for no shard, since it must work on full disks.
 - An intake retries a committed round for ever. So shards take a dropped table's changes from intakes, and trim them.
-- In 27879dc0 the sweeper of dropped feeds removed the table's groups, and a worker went on with a new group. They stay now. That alone was not enough: a worker's heartbeats went on succeeding, and it got no error in 10 s. The coordinator now refuses them.
+- In 27879dc0 a dropped table's group vanished, and a worker went on with a new one. Here it stays, as that of a lost table does. That alone was not enough: a worker's heartbeats went on succeeding, and its next poll had no error. The coordinator now refuses them.
 - After a loss of the catalog, `cluster set` with both limits needed no `--force`, since the operator had vouched for them. A table's own retention that the restore had brought back would then have trimmed with a preview of 0 changes.
   Now such a cluster's preview counts every table, and needs `--force`.
 

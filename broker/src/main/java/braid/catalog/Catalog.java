@@ -138,7 +138,7 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
-    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
+    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. Any thread may ask. */
     long drops();
 
     /** Returns a number that changes when the catalog is forced back to life, and may have lost tables. Any thread may ask. */
@@ -284,6 +284,11 @@ public interface Catalog {
     default long shortestRetentionMillis() {
         RetentionRules rules = rules();
         return rules == null ? Long.MAX_VALUE : rules.shortestMillis();
+    }
+
+    default long longestRetentionMillis() {
+        RetentionRules rules = rules();
+        return rules == null ? Long.MAX_VALUE : rules.longestMillis();
     }
 
     /** Returns the tables that were dropped. */

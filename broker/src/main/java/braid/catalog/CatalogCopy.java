@@ -93,7 +93,7 @@ public final class CatalogCopy implements Catalog {
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
     private long bytes;
-    private long drops;
+    private volatile long drops;
     private @Nullable RetentionRules rules;
     private @Nullable DroppedTables droppedTables;
     private final CompletableFuture<Void> current = new CompletableFuture<>();
@@ -585,6 +585,11 @@ public final class CatalogCopy implements Catalog {
         slow = Set.of();
         recoveries = List.of();
         bytes = 0;
+        countDrop();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+    private void countDrop() {
         drops++;
     }
 
@@ -616,7 +621,9 @@ public final class CatalogCopy implements Catalog {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
         } else if (key.startsWith(Schema.FEED.prefix())) {
-            drops += fact.isRemoved() ? 1 : 0;
+            if (fact.isRemoved()) {
+                countDrop();
+            }
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
         } else if (Stream.of(Schema.SETTINGS, RetentionRules.OF_TABLE, DroppedTables.KIND)
                 .anyMatch(kind -> key.startsWith(kind.prefix()))) {

@@ -58,8 +58,6 @@ final class OrphanSweeper {
     }
 
     private boolean isGone(FeedName feed) {
-        return catalog.feed(feed.id()) == null
-                && !catalog.droppedTables().contains(feed.id())
-                && !SkippedFeedIds.isLost(feed.id(), catalog);
+        return catalog.feed(feed.id()) == null && !SkippedFeedIds.isLost(feed.id(), catalog);
     }
 }

@@ -242,7 +242,7 @@ final class Requests {
                             write,
                             permit.owner(),
                             coordinator.shard.closedStamp(),
-                            context.catalog().retentionMillis(),
+                            context.catalog().longestRetentionMillis(),
                             coordinator.stops);
                     permit.checkWrite(group, next);
                     written.add(next.kafka());

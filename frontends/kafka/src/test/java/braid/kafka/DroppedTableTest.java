@@ -69,4 +69,20 @@ class DroppedTableTest {
             }
         }
     }
+
+    @Test
+    void aTopicThatWasOnlyReadIsFoundAnewAfterItsDrop(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = new TestCluster(folder);
+                var consumer = cluster.consumer("auto.offset.reset", "earliest")) {
+            var braid = cluster.braid.admin();
+            cluster.createTable("clicks", 2);
+            assertThat(consumer.partitionsFor("clicks")).hasSize(2);
+
+            cluster.braid.await(braid.previewDropTable("clicks").thenCompose(braid::dropTable));
+            cluster.createTable("clicks", 3);
+
+            TestCluster.await(
+                    "the new topic", () -> consumer.partitionsFor("clicks").size() == 3);
+        }
+    }
 }

@@ -86,7 +86,7 @@ public final class Simulation {
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
         Feed topic = world.await(
                 cluster.operator.admin().setEarliest(changes.name(), cluster.pick(List.of(Earliest.values()))));
-        ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(1) == 0
+        ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(3) == 0
                 ? new ShortLivedTables(cluster, log)
                 : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);

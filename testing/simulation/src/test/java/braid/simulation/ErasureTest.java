@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.Admin;
 import braid.client.ReadOptions;
 import braid.host.Disk;
-import braid.model.Table;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
 import braid.wire.Bytes;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -153,7 +153,10 @@ class ErasureTest extends Story {
 
     @Test
     void whatIsTrimmedBySizeLeavesTheJournalsToo() {
-        trimBySizeAfter(orders, this::saveTheSecret);
+        trimBySizeAfter(this::saveTheSecret, noise -> {
+            writer.write(orders, keyIn(0), noise);
+            world.runUntil(writer::isDone);
+        });
 
         assertThat(filesWithTheSecret()).isEmpty();
     }
@@ -161,8 +164,10 @@ class ErasureTest extends Story {
     /** Some of the producers have their intake in the shard that is not trimmed. */
     @Test
     void aValueThatASizeLimitTrimsLeavesTheJournalOfAKafkaProducersIntake() {
-        Table cards = cluster.createTable("cards", 20, "", 1);
-        trimBySizeAfter(cards, this::produceTheSecretToCards);
+        world.await(cluster.operator.admin().createTable("cards", 20, "", 1));
+        trimBySizeAfter(
+                this::produceTheSecretToCards,
+                noise -> world.await(cluster.operator.writer().put("cards", keyIn(0), noise)));
 
         assertThat(read(ReadOptions.feed("cards").untilNow())).noneMatch(change -> SECRET.equals(change.valueText()));
         assertThat(filesWithTheSecret()).isEmpty();
@@ -193,14 +198,13 @@ class ErasureTest extends Story {
         }
     }
 
-    private void trimBySizeAfter(Table flooded, Runnable save) {
+    private void trimBySizeAfter(Runnable save, Consumer<String> flood) {
         Admin admin = cluster.operator.admin();
         world.await(admin.previewSettings(Duration.ofDays(1), 20_000L, null).thenCompose(admin::changeSettings));
         pass(70);
         save.run();
         for (int i = 0; i < 15; i++) {
-            writer.write(flooded, keyIn(0), world.noise(2_000));
-            world.runUntil(writer::isDone);
+            flood.accept(world.noise(2_000));
         }
         pass(10);
     }
