@@ -288,6 +288,8 @@ final class HiddenFeedsTest {
                         "NewProducer",
                         "GetStats",
                         "WhoAmI",
+                        // It needs a right for each table that it names, and this one names none.
+                        "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
                         "ListFeeds",
