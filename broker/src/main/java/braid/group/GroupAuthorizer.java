@@ -11,6 +11,7 @@ import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.ToGroup;
 import java.util.List;
 import java.util.Set;
@@ -32,8 +33,10 @@ record GroupAuthorizer(@Nullable Token token, ToGroup request) {
 
     /** Throws unless the request may be made of the group, which is null if there is none. */
     void check(@Nullable GroupRecord group) {
-        boolean manages =
-                request instanceof SeekGroup || request instanceof DropGroup || request instanceof DeclareGroup;
+        boolean manages = request instanceof SeekGroup
+                || request instanceof SkipChange
+                || request instanceof DropGroup
+                || request instanceof DeclareGroup;
         if (token == null
                 || (isOfFrontends() && group != null)
                 || (request instanceof ShowGroup && token.mayEverywhere(Level.SEE))

@@ -24,6 +24,7 @@ import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.SkipChange;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -73,6 +74,7 @@ public final class GroupRouter {
         groups.pass(KeepKafkaGroup.class);
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
+        groups.passAndMeasure(SkipChange.class);
         groups.passAndMeasure(DeclareGroup.class);
         groups.passAndMeasure(DropGroup.class);
         context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list));

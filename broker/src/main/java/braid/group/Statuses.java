@@ -11,6 +11,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Skip;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.GroupProtocol.Wait;
 import java.util.ArrayList;
@@ -46,12 +47,14 @@ final class Statuses {
 
     static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
         boolean stopped = new StopRule(catalog, name).isStopped(stored);
+        List<Skip> skips = Skips.inForce(stored, catalog.recoveries().size());
         if (stored.kind() == Kind.KAFKA) {
             return new GroupStatus(
                     stored.summary(name).withStopped(stopped),
                     ofKafka(stored.kafka(), stopped, catalog).stream()
                             .map(stream -> stopped ? stream.with(STOPPED) : stream)
-                            .toList());
+                            .toList(),
+                    skips);
         }
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
@@ -81,7 +84,8 @@ final class Statuses {
                 group.summary(name)
                         .withStopped(stopped)
                         .withTrimmedThrough(group.trimmedThroughMillis(catalog.dates())),
-                streams);
+                streams,
+                skips);
     }
 
     /**
@@ -100,7 +104,7 @@ final class Statuses {
             Cursor start = new Cursor(feed.identity(), stream, Position.START, first.recoveries());
             streams.add(new StreamStatus(feed.name(), stream, "", start, -1, stream >= feed.streams(), null, unknown));
         }
-        return new GroupStatus(status.group(), streams);
+        return status.with(streams);
     }
 
     /** Readers over HTTP report no waits. They commit their arrival at a hand-off. */

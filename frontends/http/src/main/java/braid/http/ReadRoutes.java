@@ -25,6 +25,7 @@ import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
 import braid.server.Values;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,8 +95,11 @@ final class ReadRoutes {
         }
         Groups groups = exchange.groups();
         GroupReader gate = new GroupReader(site, groups, group, query.feed(), stream);
+        List<Cursor> skips = new ArrayList<>();
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
-                start -> groups.onTrimmedThrough(exchange::tellOfTrim).checkpoint(group, query.feed(), stream, start);
+                start -> groups.onTrimmedThrough(exchange::tellOfTrim)
+                        .onSkips(skips::addAll)
+                        .checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
                 .exceptionallyCompose(failure -> {
@@ -121,7 +125,7 @@ final class ReadRoutes {
                         .map(cursor -> cursor.withFirstLayout(false)) // A group follows moves.
                         .orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader, gate).start());
+        exchange.when(opened, reader -> new ResponsePump(site, exchange, query, reader.leaveOut(skips), gate).start());
     }
 
     private void join(Exchange exchange) {
