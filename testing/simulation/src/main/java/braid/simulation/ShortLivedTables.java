@@ -50,7 +50,7 @@ final class ShortLivedTables implements Readers {
 
     private final SimCluster cluster;
     private final RandomGenerator random;
-    private final Consumer<String> log;
+
     private final Admin admin;
     private final SimHost host;
     private final BraidClient client;
@@ -70,7 +70,7 @@ final class ShortLivedTables implements Readers {
     ShortLivedTables(SimCluster cluster, Consumer<String> log) {
         this.cluster = cluster;
         this.random = cluster.random();
-        this.log = log;
+
         this.admin = cluster.operator.admin().unaligned();
         this.host = cluster.newHost("short-lived");
         this.client = cluster.client(host);
@@ -112,6 +112,11 @@ final class ShortLivedTables implements Readers {
         }
     }
 
+    /** Drops {@code drafts}, or once that is done makes it anew. */
+    void replaceDrafts() {
+        drafts.moveOn();
+    }
+
     private void writeBurst() {
         drafts.writeSome();
         for (int i = 0; i < BURST; i++) {
@@ -125,9 +130,7 @@ final class ShortLivedTables implements Readers {
 
     @Override
     public void disturb() {
-        if (random.nextInt(3) == 0) {
-            drafts.moveOn();
-        } else if (readers.size() < MOST_READERS && random.nextBoolean()) {
+        if (readers.size() < MOST_READERS && random.nextBoolean()) {
             readers.add(new MixedReader());
         } else if (!readers.isEmpty() && !settled) {
             MixedReader reader = cluster.pick(readers);

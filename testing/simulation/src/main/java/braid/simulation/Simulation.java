@@ -129,6 +129,7 @@ public final class Simulation {
         if (shortLived != null) {
             others.add(shortLived);
             scatter(20, stormMicros, shortLived::writeSome);
+            scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
         }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
