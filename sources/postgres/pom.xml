@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.6.1</version>
+        <version>0.7.0</version>
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-postgres</artifactId>
@@ -14,6 +14,12 @@
         <dependency>
             <groupId>org.postgresql</groupId>
             <artifactId>postgresql</artifactId>
+        </dependency>
+        <!-- The driver's classes carry these annotations, and the compiler warns if it cannot find them. -->
+        <dependency>
+            <groupId>org.checkerframework</groupId>
+            <artifactId>checker-qual</artifactId>
+            <version>3.55.1</version>
         </dependency>
         <dependency>
             <groupId>com.fasterxml.jackson.core</groupId>
