@@ -138,7 +138,7 @@ public interface Catalog {
     /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
     Map<Integer, Feed> tables();
 
-    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
+    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. Any thread may ask. */
     long drops();
 
     /** Returns a number that changes when the catalog is forced back to life, and may have lost tables. Any thread may ask. */
@@ -275,6 +275,26 @@ public interface Catalog {
         ClusterSettings settings = settings();
         return settings == null ? Long.MAX_VALUE : settings.retentionMillis();
     }
+
+    /** Returns the {@link #settings()} with each table's own, or null while there are none. */
+    @Nullable
+    RetentionRules rules();
+
+    /** Returns the shortest time for which any table is kept. */
+    default long shortestRetentionMillis() {
+        RetentionRules rules = rules();
+        return rules == null ? Long.MAX_VALUE : rules.shortestMillis();
+    }
+
+    default long longestRetentionMillis() {
+        RetentionRules rules = rules();
+        return rules == null ? Long.MAX_VALUE : rules.longestMillis();
+    }
+
+    /** Returns the tables that were dropped. */
+    DroppedTables droppedTables();
+
+    Edition edition();
 
     /** Finds a feed, and says {@code NOT_FOUND} only after making sure that this copy is not merely behind. */
     default CompletableFuture<Feed> require(Function<Catalog, @Nullable Feed> lookUp, String description) {

@@ -93,7 +93,9 @@ public final class CatalogCopy implements Catalog {
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
     private long bytes;
-    private long drops;
+    private volatile long drops;
+    private @Nullable RetentionRules rules;
+    private @Nullable DroppedTables droppedTables;
     private final CompletableFuture<Void> current = new CompletableFuture<>();
 
     /** Reads the disk, and refuses one that belongs to another node. */
@@ -278,6 +280,22 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
+    public @Nullable RetentionRules rules() {
+        if (rules == null) {
+            rules = RetentionRules.in(this);
+        }
+        return rules;
+    }
+
+    @Override
+    public DroppedTables droppedTables() {
+        if (droppedTables == null) {
+            droppedTables = DroppedTables.in(this);
+        }
+        return droppedTables;
+    }
+
+    @Override
     public @Nullable Feed feed(String name) {
         return feedsByName.get(name);
     }
@@ -410,6 +428,7 @@ public final class CatalogCopy implements Catalog {
         return version;
     }
 
+    @Override
     public Edition edition() {
         return new Edition(charter.epoch(), branch.number(), version);
     }
@@ -561,9 +580,16 @@ public final class CatalogCopy implements Catalog {
         List.of(facts, members, holdings, definitions, feedsById, feedsByName, layouts)
                 .forEach(Map::clear);
         tables = null;
+        rules = null;
+        droppedTables = null;
         slow = Set.of();
         recoveries = List.of();
         bytes = 0;
+        countDrop();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+    private void countDrop() {
         drops++;
     }
 
@@ -595,8 +621,14 @@ public final class CatalogCopy implements Catalog {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
         } else if (key.startsWith(Schema.FEED.prefix())) {
-            drops += fact.isRemoved() ? 1 : 0;
+            if (fact.isRemoved()) {
+                countDrop();
+            }
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
+        } else if (Stream.of(Schema.SETTINGS, RetentionRules.OF_TABLE, DroppedTables.KIND)
+                .anyMatch(kind -> key.startsWith(kind.prefix()))) {
+            rules = null;
+            droppedTables = null;
         } else if (key.startsWith(Schema.SLOW.prefix())) {
             slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {

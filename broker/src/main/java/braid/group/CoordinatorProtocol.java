@@ -4,11 +4,11 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.TableStamps;
 import braid.model.Token;
 import braid.peer.ToShard;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.ToGroup;
-import braid.shard.ShardProtocol.Stamped;
 import braid.shard.ShardProtocol.Stretch;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -41,7 +41,17 @@ public final class CoordinatorProtocol implements Vocabulary.Protocol {
 
     /** Asks for the stamp up to which retention has trimmed a shard. */
     @Tag(480)
-    public record ReadTrimmed(int shard) implements ToShard<Stamped> {}
+    public record ReadTrimmed(int shard) implements ToShard<Trimmed> {}
+
+    /** A shard has kept every change above a stamp. The digest changes also if a table is trimmed below it. */
+    @Tag(1251)
+    public record Trimmed(long through, int digest) implements Message {
+        static final Trimmed NOTHING = of(TableStamps.NONE);
+
+        static Trimmed of(TableStamps trims) {
+            return new Trimmed(trims.highest(), trims.hashCode());
+        }
+    }
 
     /** Asks which of some readers would get {@code CURSOR_EXPIRED} from a shard. */
     @Tag(481)

@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.HandOffIndexes;
 import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
+import braid.group.CoordinatorProtocol.Trimmed;
 import braid.group.CoordinatorProtocol.Unread;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -55,7 +56,7 @@ final class ExpiryWatch {
     private record Check(Cursor checkpoint, CompletableFuture<Void> done) {}
 
     /** The checks in a shard that was trimmed so far. A recovery voids them, as it does the refusals that they found. */
-    private record Checks(long trimmedThrough, int recoveries, Map<Integer, Check> byStream) {}
+    private record Checks(Trimmed trimmed, int recoveries, Map<Integer, Check> byStream) {}
 
     private final Loop loop;
     private final Catalog catalog;
@@ -111,7 +112,7 @@ final class ExpiryWatch {
         List<CompletableFuture<Boolean>> checks = new ArrayList<>();
         byShard(byStream.values(), feed)
                 .forEach((shard, streams) -> checks.add(trims.trimmedNow(shard)
-                        .thenCompose(trimmed -> trimmed == Stamps.NONE
+                        .thenCompose(trimmed -> trimmed.through() == Stamps.NONE
                                 ? completedFuture(true)
                                 : Futures.within(
                                         loop,
@@ -174,12 +175,12 @@ final class ExpiryWatch {
                 loop, () -> checked, done -> shardsBeingAsked.clear(shard), down -> shardsBeingAsked.clear(shard));
     }
 
-    private CompletableFuture<Void> checkBelow(long trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
+    private CompletableFuture<Void> checkBelow(Trimmed trimmed, int shard, Feed feed, List<Cursor> checkpoints) {
         int recoveries = catalog.recoveries().size();
         Map<Integer, Check> checks = checksByShard.compute(
                         shard,
                         (same, before) ->
-                                before != null && before.trimmedThrough == trimmed && before.recoveries == recoveries
+                                before != null && before.trimmed.equals(trimmed) && before.recoveries == recoveries
                                         ? before
                                         : new Checks(trimmed, recoveries, new HashMap<>()))
                 .byStream;
@@ -189,7 +190,7 @@ final class ExpiryWatch {
             Check check = checks.get(at.stream());
             if (check != null && check.checkpoint.equals(at) && !check.done.isCompletedExceptionally()) {
                 awaited.add(check.done);
-            } else if (at.position().completeStamp() < trimmed) {
+            } else if (at.position().completeStamp() < trimmed.through()) {
                 unchecked.add(at);
             }
         }

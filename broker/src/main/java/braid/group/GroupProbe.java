@@ -65,6 +65,10 @@ public final class GroupProbe {
         return stream.lag().equals(LostCheckpoints.EXPIRED);
     }
 
+    public static boolean isMarkedDropped(StreamStatus stream) {
+        return stream.lag().equals(Statuses.DROPPED);
+    }
+
     public static boolean isMarkedStopped(StreamStatus stream) {
         return stream.lag().equals(Statuses.STOPPED);
     }

@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the groups of dropped feeds. A Kafka group belongs to no feed, and keeps its offsets: without them, its
- * consumers would by default start at the end of a new feed of the same name. For that reason the groups of a lost feed stay too.
+ * consumers would by default start at the end of a new feed of the same name. For that reason the groups of a lost feed stay too, and
+ * so do those of a dropped table, whose workers must get an error until an operator drops the group.
  */
 final class OrphanSweeper {
     private final Catalog catalog;

@@ -8,6 +8,7 @@ import braid.group.CoordinatorProtocol.Expired;
 import braid.group.CoordinatorProtocol.FindExpired;
 import braid.group.CoordinatorProtocol.FoundExpired;
 import braid.group.CoordinatorProtocol.ReadTrimmed;
+import braid.group.CoordinatorProtocol.Trimmed;
 import braid.group.CoordinatorProtocol.Unread;
 import braid.host.Loop;
 import braid.link.Futures;
@@ -22,7 +23,6 @@ import braid.protocol.GroupProtocol.Synced;
 import braid.shard.ExpiryCheck;
 import braid.shard.LossJudge;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import java.util.BitSet;
 import java.util.List;
@@ -55,8 +55,7 @@ final class PageChecks {
 
     /** Answers the questions of other nodes' coordinators. */
     void serve(Shards shards) {
-        shards.serve(
-                ReadTrimmed.class, (shard, read) -> completedFuture(new Stamped(ExpiryCheck.trimmedThrough(shard))));
+        shards.serve(ReadTrimmed.class, (shard, read) -> completedFuture(Trimmed.of(ExpiryCheck.trimsOf(shard))));
         shards.serve(
                 FindExpired.class,
                 (shard, find) -> Futures.all(IntStream.range(0, find.unread().size())

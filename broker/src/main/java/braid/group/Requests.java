@@ -118,6 +118,15 @@ final class Requests {
                     .thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
         }
         if (request instanceof Sync sync) {
+            GroupRecord group = coordinator.register.stored();
+            if (sync.purpose() != Purpose.LEAVE
+                    && group != null
+                    && context.catalog().droppedTables().contains(group.feed().id())) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        "Table '%s', which group '%s' reads, was dropped."
+                                .formatted(group.feed().name(), name));
+            }
             return coordinator
                     .sessions
                     .keepWhile(sync.member(), losses.check(coordinator, sync))
@@ -242,7 +251,7 @@ final class Requests {
                             write,
                             permit.owner(),
                             coordinator.shard.closedStamp(),
-                            context.catalog().retentionMillis(),
+                            context.catalog().longestRetentionMillis(),
                             coordinator.stops);
                     permit.checkWrite(group, next);
                     written.add(next.kafka());

@@ -1,9 +1,9 @@
 package braid.group;
 
 import braid.group.CoordinatorProtocol.ReadTrimmed;
+import braid.group.CoordinatorProtocol.Trimmed;
 import braid.host.Loop;
 import braid.link.Futures;
-import braid.model.Stamps;
 import braid.peer.Leaders;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ final class ShardTrims {
     /** An outage must not delay the pages of other streams by much. */
     private static final long PROMPT_MICROS = 130_000;
 
-    private record Question(long askedAt, CompletableFuture<Long> answer, boolean followsAFailure) {}
+    private record Question(long askedAt, CompletableFuture<Trimmed> answer, boolean followsAFailure) {}
 
     private final Loop loop;
     private final Leaders leaders;
@@ -35,7 +35,7 @@ final class ShardTrims {
     }
 
     /** Returns a recent stamp above which the shard had kept every change. */
-    CompletableFuture<Long> trimmedThrough(int shard) {
+    CompletableFuture<Trimmed> trimmedThrough(int shard) {
         Question last = byShard.get(shard);
         if (last == null || (last.answer.isDone() && loop.nowMicros() - last.askedAt >= REUSE_MICROS)) {
             return ask(shard);
@@ -44,20 +44,20 @@ final class ShardTrims {
     }
 
     /** Returns the stamp as of now, or none from a shard that is slow to answer. Such a one is not waited for again until it has been prompt. */
-    CompletableFuture<Long> trimmedNow(int shard) {
+    CompletableFuture<Trimmed> trimmedNow(int shard) {
         if (slow.get(shard) || isSilent(shard)) {
-            return CompletableFuture.completedFuture(Stamps.NONE);
+            return CompletableFuture.completedFuture(Trimmed.NOTHING);
         }
-        CompletableFuture<Long> answer = ask(shard);
-        return Futures.within(loop, PROMPT_MICROS, answer, Stamps.NONE)
+        CompletableFuture<Trimmed> answer = ask(shard);
+        return Futures.within(loop, PROMPT_MICROS, answer, Trimmed.NOTHING)
                 .whenComplete((stamp, failure) -> slow.set(shard, !answer.isDone()));
     }
 
-    private CompletableFuture<Long> ask(int shard) {
+    private CompletableFuture<Trimmed> ask(int shard) {
         long askedAt = loop.nowMicros();
-        CompletableFuture<Long> answer = leaders.call(new ReadTrimmed(shard)).thenApply(trimmed -> {
+        CompletableFuture<Trimmed> answer = leaders.call(new ReadTrimmed(shard)).thenApply(trimmed -> {
             slow.set(shard, loop.nowMicros() - askedAt >= PROMPT_MICROS);
-            return trimmed.stamp();
+            return trimmed;
         });
         Question last = byShard.get(shard);
         if (last == null || last.answer.isDone()) {

@@ -31,11 +31,16 @@ final class Statuses {
     static final Lag STOPPED =
             new Lag(0, 0, "Stopped: it may have processed what a forced recovery or a restore has given up.");
 
+    /** The lag of every stream of a group whose table was dropped. */
+    static final Lag DROPPED = new Lag(0, 0, "Its table was dropped.");
+
     private Statuses() {}
 
     /** Adds the lag to what a coordinator has said of its group. */
     static CompletableFuture<GroupStatus> measured(GroupStatus status, LagMeter meter, Catalog catalog) {
-        return status.streams().stream().anyMatch(stream -> stream.lag().equals(STOPPED))
+        return status.streams().stream()
+                        .anyMatch(stream ->
+                                stream.lag().equals(STOPPED) || stream.lag().equals(DROPPED))
                 ? CompletableFuture.completedFuture(status)
                 : meter.measure(status).thenApply(measured -> withLaterStreams(measured, catalog));
     }
@@ -54,7 +59,7 @@ final class Statuses {
         Feed feed = catalog.feed(stored.feed().id());
         // The record of a group without workers is not written when its feed gains streams.
         GroupRecord group = reports.applyTo(feed == null ? stored : stored.withSeats(stored.seatsFor(feed)));
-        Lag lag = stopped ? STOPPED : Lag.NONE;
+        Lag lag = catalog.droppedTables().contains(stored.feed().id()) ? DROPPED : stopped ? STOPPED : Lag.NONE;
         List<StreamStatus> streams = new ArrayList<>();
         for (int stream = 0; stream < group.seats().size(); stream++) {
             Member holder = group.member(group.seats().get(stream).holder());

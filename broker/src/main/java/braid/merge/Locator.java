@@ -167,7 +167,8 @@ public final class Locator {
      */
     private CompletableFuture<Located> earliest(Feed feed, List<View> views, BitSet shards) {
         long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
-        return highest(shards, FixStart::new).thenCompose(stamp -> {
+        PartitionSet tables = feed.allPartitions();
+        return highest(shards, shard -> new FixStart(shard, tables)).thenCompose(stamp -> {
             CompletableFuture<Long> trimmed = stamp == Stamps.NONE
                     ? completedFuture(Stamps.NONE)
                     : closePast(stamp, feed, views, shards).thenCompose(epochs -> findTrim(stamp, feed, views, shards));

@@ -25,7 +25,7 @@ public record LastSizeLimit(long bytes, long trimmedBeforeRaise) {
     /** On a shard's leader: tries once to bring the record up to date, unless that is under way. */
     static void follow(Shard shard, long bytes) {
         LastSizeLimit last = of(shard);
-        long trimmed = shard.logs().history().trimmedThrough();
+        long trimmed = shard.logs().history().trims().highest();
         if (trimmed == 0
                 || last.bytes == bytes
                 || shard.loggedRegisters(KEY).stream().anyMatch(logged -> in(logged).bytes == bytes)) {

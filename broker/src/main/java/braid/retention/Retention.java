@@ -1,35 +1,42 @@
 package braid.retention;
 
+import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
-import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
-import braid.partition.PartitionLogs;
+import braid.model.TableRetention;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.retention.RetentionProtocol.HeadStart;
+import braid.retention.RetentionProtocol.MeasureTable;
 import braid.retention.RetentionProtocol.TrimPending;
 import braid.retention.RetentionProtocol.Wish;
 import braid.shard.Command;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.FindTrim;
+import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.GivenEarliest;
 import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.shard.TrimNotes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.
+ * Trims each table's history by age, by size and after its drop. Each replica tells its leader what it would drop, and the leader proposes it.
  *
  * <p>Neither stamps nor wall clocks say anything sure of age. So a replica measures a file's age on its node's {@link
  * braid.history.RunningClock}, from when it saw the file end or {@linkplain ClosedEnds the others closed it}, and the leader goes by the majority. Nothing is trimmed, or
@@ -51,6 +58,9 @@ public final class Retention {
     /** A restart keeps files longer by at most this part of the retention, and the time for which the node is down. */
     private static final int SAVES_PER_RETENTION = 200;
 
+    /** Partitions whose tables have one rule, and are past retention up to one stamp. */
+    private record Alike(PartitionSet partitions, TableRetention rule, long lapsed) {}
+
     private final NodeContext context;
     private final Shards shards;
     private final SegmentCleaner cleaner;
@@ -63,6 +73,8 @@ public final class Retention {
     /** The sum of the shards' last stamps, which changes with each write. */
     private long writtenBefore;
 
+    private boolean isMeasuring;
+
     public Retention(NodeContext context, Shards shards, SegmentCleaner cleaner) {
         this.cleaner = cleaner;
         this.context = context;
@@ -70,6 +82,8 @@ public final class Retention {
         this.settingsCheck = new SettingsCheck(context, shards);
         ReplicaAges.serve(context, shards);
         EndCloser.start(context, shards);
+        shards.serve(CountKept.class, KeptChanges::count);
+        shards.serve(MeasureTable.class, KeptChanges::measure);
         this.notes = new TrimNotes(context, shards);
         this.unsaved = new UnsavedSizes(context, shards);
         this.growth = new GrowthForecast((int) (context.config().tuning().headStartMicros() / ROUND_MICROS));
@@ -87,20 +101,40 @@ public final class Retention {
         if (written != writtenBefore
                 || all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
             writtenBefore = written;
-            shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
+            shards.storage().clock().saveWithin(context.catalog().shortestRetentionMillis() / SAVES_PER_RETENTION);
         }
-        ClusterSettings settings = settings();
-        if (settings == null) {
+        RetentionRules rules = rules();
+        if (rules == null || isMeasuring) {
             return;
         }
-        unsaved.round(settings);
-        long[] excess = excessOf(all, settings, 0);
-        long[] excessSoon = settings.limitsSize() ? excessOf(all, settings, growth.afterRound(all)) : excess;
+        unsaved.round(rules.cluster());
+        TrimWishes wishes = new TrimWishes(rules, all, unsaved);
+        isMeasuring = true;
+        Futures.whenDone(
+                context.loop(),
+                wishes.measure(),
+                measured -> {
+                    isMeasuring = false;
+                    if (all.equals(shards.all())) {
+                        tellLeaders(all, wishes, rules);
+                    }
+                },
+                context.loop()::fail);
+    }
+
+    private void tellLeaders(List<Shard> all, TrimWishes wishes, RetentionRules rules) {
+        long room = roomForHistory(rules.cluster().retentionBytes());
+        boolean canRewrite = !shards.replicas().isDiskFull();
+        List<TableStamps> excess = wishes.excess(room, canRewrite);
+        List<TableStamps> excessSoon = rules.cluster().limitsSize()
+                ? wishes.excess(Math.max(0, room - growth.afterRound(all)), canRewrite)
+                : excess;
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
-            ledgerOf(shard).watchOpenFile(shard);
-            ledgerOf(shard).watchStamps(shard, settings);
-            Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
+            ledgerOf(shard).watchOpenFile(shard, rules);
+            ledgerOf(shard).watchStamps(shard, rules);
+            shard.logs().history().rewriter().rewriteDue(rules.dropped()::contains);
+            Wish wish = wishes.wishFor(shard, excess.get(i), excessSoon.get(i));
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
                 tellFullReplicasOfTrims(shard);
@@ -154,12 +188,14 @@ public final class Retention {
     /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. */
     public void onWish(int node, Wish wish) {
         Shard shard = shards.get(wish.shard());
-        if (shard != null && shard.replica().isLeader() && wish.settings().equals(settings())) {
+        RetentionRules rules = rules();
+        if (shard != null && shard.replica().isLeader() && rules != null && wish.follows(rules)) {
             ledgerOf(shard)
                     .onWish(
                             shard,
                             node,
                             wish,
+                            rules,
                             !shards.replicas().fullDisksStalling(shard.id()).isEmpty());
         }
     }
@@ -167,18 +203,32 @@ public final class Retention {
     /** Passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
     public CompletableFuture<GivenUp> lastingEarliest(Shard shard, LastingEarliest request) {
         TrimProposer ledger = ledgerOf(shard);
-        CompletableFuture<Long> promised = ledger.promise(shard);
-        long lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
-        return promised.thenCompose(toBeTrimmed -> earliest(shard, request.partitions(), toBeTrimmed))
-                .thenCompose(through -> remember(shard, request, through).thenApply(noted -> through))
-                .thenApply(through -> {
-                    long old = Math.max(lapsed, ledger.lapsedThrough(shard));
-                    return new GivenUp(
-                            through,
-                            Math.min(through, old),
-                            ClosedEnds.of(shard).silentAt(old),
-                            through > old && !ledger.isPastRetention(through) && mayBeTrimmedBySize(through));
-                });
+        PartitionSet partitions = request.partitions();
+        CompletableFuture<TableStamps> promised = ledger.promise(shard);
+        TableStamps lapsedBefore =
+                ledger.lapsedThrough(shard, partitions); // It may be forgotten while the promise is confirmed.
+        return promised.thenCompose(going -> {
+            TableStamps lapsed = lapsedBefore.max(ledger.lapsedThrough(shard, partitions));
+            return lastChanges(shard, alike(partitions, lapsed), going).thenCompose(lasts -> {
+                long through = lasts.values().stream().reduce(Stamps.NONE, Math::max);
+                TableStamps givenUp = going.max(shard.logs().history().trims())
+                        .only(partitions::hasSomeOf)
+                        .atMost(through);
+                return remember(shard, request, through)
+                        .thenApply(noted -> new GivenUp(
+                                through,
+                                givenUp,
+                                lapsed.atMost(through),
+                                lasts.keySet().stream()
+                                        .flatMap(part -> ClosedEnds.of(shard).silentAt(part.lapsed).stream())
+                                        .distinct()
+                                        .toList(),
+                                lasts.entrySet().stream()
+                                        .anyMatch(last -> last.getValue() > last.getKey().lapsed
+                                                && !ledger.isPastRetention(last.getValue(), last.getKey().rule)
+                                                && mayBeTrimmedBySize(last.getValue(), last.getKey().rule))));
+            });
+        });
     }
 
     /** A reader of which nothing is logged is taken to know the present start. */
@@ -203,63 +253,65 @@ public final class Retention {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<?> noted = GivenStarts.note(shard, request.reader(), request.partitions(), through);
-        return through > shard.logs().history().trimmedThrough() ? noted : CompletableFuture.completedFuture(null);
+        return through > shard.logs().history().trims().lowestIn(request.partitions())
+                ? noted
+                : CompletableFuture.completedFuture(null);
     }
 
-    private static CompletableFuture<Long> earliest(Shard shard, PartitionSet partitions, long toBeTrimmed) {
-        PartitionLogs logs = shard.logs();
-        return logs.earliest(partitions)
-                .thenCompose(trimmed -> toBeTrimmed <= trimmed
-                        ? CompletableFuture.completedFuture(trimmed)
-                        : logs.countThrough(partitions, trimmed)
-                                .thenCombine(
-                                        logs.countThrough(partitions, toBeTrimmed),
-                                        (gone, going) -> gone.equals(going) ? trimmed : toBeTrimmed)
-                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                        ? Futures.refused(
-                                                ErrorCode.BUSY, "History was trimmed while its start was looked for.")
-                                        : CompletableFuture.failedFuture(error)));
+    /** Divides partitions into those of which age and size say the same. */
+    private List<Alike> alike(PartitionSet partitions, TableStamps lapsed) {
+        RetentionRules rules = context.catalog().rules();
+        List<Alike> parts = new ArrayList<>();
+        (rules == null ? Map.of(TableRetention.DEFAULT, partitions) : rules.split(partitions))
+                .forEach((rule, same) ->
+                        lapsed.split(same).forEach((stamp, part) -> parts.add(new Alike(part, rule, stamp))));
+        return parts;
+    }
+
+    /** Finds for each part the stamp of its last change that is trimmed, or that of a coming trim which takes more. */
+    private static CompletableFuture<Map<Alike, Long>> lastChanges(Shard shard, List<Alike> parts, TableStamps going) {
+        return Futures.all(parts.stream()
+                        .map(part -> KeptChanges.earliestAfter(going, shard.logs(), part.partitions))
+                        .toList())
+                .thenApply(stamps -> {
+                    Map<Alike, Long> lasts = new LinkedHashMap<>();
+                    IntStream.range(0, parts.size()).forEach(at -> lasts.put(parts.get(at), stamps.get(at)));
+                    return lasts;
+                });
     }
 
     /**
      * Moves the start for new readers past what is trimmed or about to be, and delays the trim after that. If a trim
      * that was passed over has been called off, the start moves back.
      */
-    public CompletableFuture<Stamped> fixStart(Shard shard) {
+    public CompletableFuture<Stamped> fixStart(Shard shard, FixStart request) {
         return ledgerOf(shard)
                 .promise(shard)
                 .thenCompose(toBeTrimmed -> {
-                    long through = Math.max(toBeTrimmed, shard.logs().history().trimmedThrough());
-                    return through == shard.marks().startAt(Long.MAX_VALUE)
-                            ? CompletableFuture.completedFuture(null)
-                            : shard.submit(new Command.MoveStart(through, true));
+                    Command move = shard.marks()
+                            .moveTo(toBeTrimmed.max(shard.logs().history().trims()), request.tables());
+                    return move == null ? CompletableFuture.completedFuture(null) : shard.submit(move);
                 })
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
     /** Tells what a start at the earliest lacks, whatever has removed it. What the start passes over counts as removed. */
     public CompletableFuture<Stamped> findTrim(Shard shard, FindTrim request) {
-        return earliest(shard, request.partitions(), shard.marks().startAt(request.earliestAt()))
+        return KeptChanges.earliestAfter(
+                        shard.marks().startsAt(request.earliestAt(), request.partitions()),
+                        shard.logs(),
+                        request.partitions())
                 .thenApply(Stamped::new);
     }
 
     /** A trim by age can be ahead of its record, as on full disks. So where a limit may only have been lifted, the date must agree. */
-    private boolean mayBeTrimmedBySize(long stamp) {
+    private boolean mayBeTrimmedBySize(long stamp, TableRetention rule) {
         ClusterSettings settings = context.catalog().settings();
         long ageMillis = context.clock().millis() - context.catalog().dates().millisOf(stamp);
-        return settings == null || settings.limitsSize() || ageMillis < settings.retentionMillis();
-    }
-
-    /** Returns for each shard the end of the last file that must go, once so many more bytes have come. */
-    private long[] excessOf(List<Shard> all, ClusterSettings settings, long comingBytes) {
-        return !settings.limitsSize() || unsaved.areAwaited()
-                ? new long[all.size()]
-                : SizeLimit.excessThrough(
-                        all.stream()
-                                .map(shard -> SizeLimit.Retained.of(
-                                        shard.logs().history(), start -> unsaved.bytesOf(shard, start)))
-                                .toList(),
-                        Math.max(0, roomForHistory(settings.retentionBytes()) - comingBytes));
+        return settings == null
+                || settings.limitsSize()
+                || rule.limitsSize()
+                || ageMillis < rule.millisUnder(settings.retentionMillis());
     }
 
     /** What the journal keeps in vain counts too, up to the share beyond which it is the cleaner's job to make room. */
@@ -267,27 +319,9 @@ public final class Retention {
         return limitBytes - Math.min(cleaner.wastedBytes(), limitBytes / SegmentCleaner.WASTE_DIVISOR);
     }
 
-    private Wish wishFor(
-            Shard shard, ClusterSettings settings, long excessThrough, long excessSoonThrough, int shardCount) {
-        History history = shard.logs().history();
-        boolean tooLarge = settings.limitsSize()
-                && history.openFileBytes() > settings.retentionBytes() / shardCount / FILES_PER_RETENTION;
-        long retention = settings.retentionMillis();
-        ClosedEnds ends = ClosedEnds.of(shard);
-        return new Wish(
-                shard.id(),
-                ends.olderThan(retention, retention / GRACES_PER_RETENTION, history),
-                excessThrough,
-                excessSoonThrough,
-                tooLarge,
-                history.latest().openStart(),
-                Math.min(ends.through(), ends.olderThan(retention, 0, history)),
-                settings);
-    }
-
     /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */
-    private @Nullable ClusterSettings settings() {
-        return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
+    private @Nullable RetentionRules rules() {
+        return context.catalog().hasBeenCurrent() ? context.catalog().rules() : null;
     }
 
     private TrimProposer ledgerOf(Shard shard) {

@@ -1,18 +1,24 @@
 package braid.retention;
 
 import braid.catalog.Catalog;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Request;
 import braid.model.ClusterSettings;
+import braid.model.PartitionSet;
+import braid.model.TableStamps;
 import braid.peer.ToShard;
+import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117 and 620 to 629. */
+/** What nodes say to each other about trims and their settings. Tags 104, 109, 112 to 114, 116, 117, 620 to 629 and 1252 to 1254. */
 public final class RetentionProtocol implements Vocabulary.Protocol {
     /** The leader has proposed a trim while a majority's disks are full, so it may never be committed. */
     @Tag(112)
@@ -31,9 +37,13 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** No settings are in force before they are adopted, or while they are in doubt. */
+    /**
+     * No settings are in force before they are adopted, or while they are in doubt.
+     *
+     * @param tableRules see {@link braid.catalog.RetentionRules#digest}
+     */
     @Tag(114)
-    public record InForce(Schema.@Nullable Adopted adopted) implements Message {}
+    public record InForce(Schema.@Nullable Adopted adopted, long tableRules) implements Message {}
 
     /** Asks a replica which of its files are at least so old. The answer is the end of the last, or 0. */
     @Tag(620)
@@ -79,27 +89,51 @@ public final class RetentionProtocol implements Vocabulary.Protocol {
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.
      *
-     * @param oldThrough the end of the last file that is past retention and its grace by this replica's running clock, or 0
-     * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
+     * @param oldThrough for each of the cluster's {@linkplain braid.catalog.RetentionRules#retentions retentions}, the end of the last file that is past retention and its grace by this replica's running clock, or 0
+     * @param excessThrough for each table, the end of the last file that it must lose for a size on this replica's node or for a drop, or 0
      * @param excessSoonThrough the same for the end of a head start, if writes go on as they have
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file
      * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace, and only those in its {@link ClosedEnds}
-     * @param settings those by which the replica worked this out
+     * @param settings with the digest {@code tableRules}, those by which the replica worked this out
      */
     @Tag(104)
     public record Wish(
             int shard,
-            long oldThrough,
-            long excessThrough,
-            long excessSoonThrough,
+            long[] oldThrough,
+            TableStamps excessThrough,
+            TableStamps excessSoonThrough,
             boolean endFile,
             long openStart,
-            long lapsedThrough,
-            ClusterSettings settings)
+            long[] lapsedThrough,
+            ClusterSettings settings,
+            long tableRules)
             implements Message {
         boolean isEmpty() {
-            return oldThrough == 0 && lapsedThrough == 0 && excessThrough == 0 && excessSoonThrough == 0 && !endFile;
+            return LongStream.concat(Arrays.stream(oldThrough), Arrays.stream(lapsedThrough))
+                            .allMatch(stamp -> stamp == 0)
+                    && excessThrough.highest() == 0
+                    && excessSoonThrough.highest() == 0
+                    && !endFile;
+        }
+
+        boolean follows(RetentionRules rules) {
+            long retentions = rules.retentions().count();
+            return settings.equals(rules.cluster())
+                    && tableRules == rules.digest()
+                    && oldThrough.length == retentions
+                    && lapsedThrough.length == retentions;
         }
     }
+
+    /** Counts the changes of some partitions that are not trimmed, up to a stamp or as far as that is closed. */
+    @Tag(1252)
+    public record CountKept(int shard, PartitionSet partitions, long through) implements ToShard<Counted> {}
+
+    /** Asks how much of a table is in a shard's ended files, and what would have to go for so many bytes to be left. */
+    @Tag(1253)
+    public record MeasureTable(int shard, int table, long bytesToKeep) implements ToShard<TableSize> {}
+
+    @Tag(1254)
+    public record TableSize(long bytes, long excessThrough) implements Message {}
 }

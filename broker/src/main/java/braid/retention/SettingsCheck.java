@@ -3,6 +3,7 @@ package braid.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Adopted;
 import braid.catalog.Schema.Member;
@@ -37,7 +38,8 @@ final class SettingsCheck {
     }
 
     /** Returns whether these were in force at some moment after the call. Without an answer they were not. */
-    CompletableFuture<Boolean> confirm(ClusterSettings settings) {
+    CompletableFuture<Boolean> confirm(RetentionRules rules) {
+        ClusterSettings settings = rules.cluster();
         if (nextAnswer == null) {
             // All that ask in this turn of the loop share one request.
             nextAnswer = completedFuture(new ReadSettings()).thenComposeAsync(this::ask, context.loop());
@@ -45,7 +47,9 @@ final class SettingsCheck {
         return nextAnswer
                 .thenCompose(answer -> {
                     Adopted adopted = answer.adopted();
-                    return adopted == null || !adopted.settings().equals(settings)
+                    return adopted == null
+                                    || !adopted.settings().equals(settings)
+                                    || answer.tableRules() != rules.digest()
                             ? completedFuture(false)
                             : adopted.commanded() ? completedFuture(true) : someFileAgrees(settings);
                 })
@@ -94,9 +98,11 @@ final class SettingsCheck {
         boolean isStalled = catalog.replica().isInTouch()
                 && !shards.replicas().fullDisksStalling(Catalog.SHARD).isEmpty();
         CompletableFuture<?> current = isStalled ? completedFuture(null) : catalog.close(Stamps.NONE);
-        return current.thenApply(done -> new InForce(
-                context.catalog().get(Schema.DOUBT, "") == null
-                        ? context.catalog().get(Schema.SETTINGS, "")
-                        : null));
+        return current.thenApply(done -> {
+            RetentionRules rules = context.catalog().rules();
+            return rules == null || context.catalog().get(Schema.DOUBT, "") != null
+                    ? new InForce(null, 0)
+                    : new InForce(context.catalog().get(Schema.SETTINGS, ""), rules.digest());
+        });
     }
 }

@@ -2,11 +2,13 @@ package braid.retention;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.RetentionRules;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Records;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +26,7 @@ final class StampAges {
 
     private record Logged(List<Age> ages) {}
 
-    /** The stamps by when they were seen. Both rise, and only the first can be past retention. */
+    /** The stamps by when they were seen. Both rise, and only the first can be past every retention. */
     private final NavigableMap<Long, Long> sightings = new TreeMap<>();
 
     private long lastReadStamp;
@@ -32,7 +34,7 @@ final class StampAges {
     private long loggedOldThrough;
 
     /** Notes the shard's last stamp. */
-    void watch(Shard shard, long nowMillis, long retentionMillis) {
+    void watch(Shard shard, long nowMillis, RetentionRules rules) {
         Register logged = shard.registers().get(KEY);
         if (logged != null && logged.stamp() != lastReadStamp) {
             lastReadStamp = logged.stamp();
@@ -43,21 +45,25 @@ final class StampAges {
         if (sightings.isEmpty()) {
             loggedAtMillis = nowMillis;
         }
-        if (sightings.isEmpty() || nowMillis - sightings.lastKey() > retentionMillis / SIGHTINGS_PER_RETENTION) {
+        if (sightings.isEmpty() || nowMillis - sightings.lastKey() > rules.shortestMillis() / SIGHTINGS_PER_RETENTION) {
             add(
                     Math.max(
                             shard.logs().lastStamp(),
                             shard.logs().history().latest().openStart()),
                     nowMillis);
         }
-        Long lastOld = sightings.floorKey(nowMillis - retentionMillis);
+        if (sightings.size() > 2 * SIGHTINGS_PER_RETENTION) {
+            thinOut(nowMillis, rules.shortestMillis());
+        }
+        Long lastOld = sightings.floorKey(nowMillis - rules.longestMillis());
         if (lastOld != null) {
             sightings.headMap(lastOld).clear();
         }
     }
 
     /** On the leader: logs the ages now and then, until the log has all stamps as past retention. */
-    void log(Shard shard, long nowMillis, long retentionMillis) {
+    void log(Shard shard, long nowMillis, RetentionRules rules) {
+        long retentionMillis = rules.cluster().retentionMillis();
         if (sightings.isEmpty()
                 || sightings.lastEntry().getValue() <= loggedOldThrough
                 || nowMillis - loggedAtMillis <= retentionMillis / SIGHTINGS_PER_RETENTION
@@ -75,6 +81,23 @@ final class StampAges {
     long oldThrough(long nowMillis, long retentionMillis) {
         var lastOld = sightings.floorEntry(nowMillis - retentionMillis);
         return lastOld == null ? 0 : lastOld.getValue();
+    }
+
+    /** Beyond the shortest retention, sightings need to be no closer than a part of their age. */
+    private void thinOut(long nowMillis, long shortestMillis) {
+        long kept = Long.MAX_VALUE;
+        for (Iterator<Long> older = sightings
+                        .headMap(nowMillis - shortestMillis, true)
+                        .descendingKeySet()
+                        .iterator();
+                older.hasNext(); ) {
+            long seenAt = older.next();
+            if (older.hasNext() && seenAt > kept - (nowMillis - seenAt) / SIGHTINGS_PER_RETENTION) {
+                older.remove();
+            } else {
+                kept = seenAt;
+            }
+        }
     }
 
     private void add(long stamp, long seenAtMillis) {

@@ -1,9 +1,15 @@
 package braid.retention;
 
+import braid.catalog.RetentionRules;
+import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.model.TableRetention;
+import braid.model.TableStamps;
+import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.retention.RetentionProtocol.HeadStart;
 import braid.retention.RetentionProtocol.TrimPending;
@@ -15,10 +21,11 @@ import braid.shard.Shard;
 import braid.shard.TrimNotes;
 import braid.wire.Message;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of {@link Retention} for one shard: it hears the replicas' wishes, and proposes trims and seals. */
@@ -28,16 +35,22 @@ final class TrimProposer {
     /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
     private static final long PATIENCE_MICROS = 500_000;
 
+    /** A short retention ends files early, and a long one keeps them all. So they do not end earlier than this part of the longest. */
+    private static final int MOST_FILES_PER_RETENTION = 10_000;
+
     private record Heard(Wish wish, long atMicros) {}
 
     /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
-    private record PendingTrim(long through, long lapsed, long atMicros) {}
+    private record PendingTrim(TableStamps through, TableStamps lapsed, long atMicros) {}
 
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
     private final TrimNotes notes;
     private final Map<Integer, Heard> heard = new TreeMap<>();
+
     private final StampAges ages = new StampAges();
+
+    private long fileSpanMillis = Long.MAX_VALUE;
     private long watchedStart = -1;
     private long watchedSinceMicros;
     private boolean isFirstWatched;
@@ -48,19 +61,18 @@ final class TrimProposer {
     /** The same for a trim on full disks, which cannot wait for one whose notes have no room. */
     private CompletableFuture<?> notingInHaste = CompletableFuture.completedFuture(null);
 
-    /** The last trim that has been proposed and is not applied yet, or 0. */
-    private long trimmingThrough;
+    /** What has been proposed for trimming and is not applied yet. */
+    private TableStamps trimmingThrough = TableStamps.NONE;
 
     /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
-    private @Nullable ClusterSettings decidedUnder;
+    private @Nullable RetentionRules decidedUnder;
 
-    /** Those that are not applied yet, rising. */
+    /** Those that are not applied yet. Each covers those before it. */
     private final ArrayDeque<PendingTrim> pendingTrims = new ArrayDeque<>();
 
     private long promisedUntilMicros = Long.MIN_VALUE;
 
-    /** What a majority call past retention. */
-    private long lapsedThrough;
+    private AgreedAges agreed = AgreedAges.NONE;
 
     TrimProposer(NodeContext context, SettingsCheck settingsCheck, TrimNotes notes) {
         this.notes = notes;
@@ -71,55 +83,61 @@ final class TrimProposer {
     /** Forgets what it decided as leader. */
     void follow() {
         pendingTrims.clear();
-        lapsedThrough = 0;
+        agreed = AgreedAges.NONE;
     }
 
-    /** Returns the stamp after which nothing will be trimmed for a while. All up to it is given up. */
-    CompletableFuture<Long> promise(Shard shard) {
+    /** Returns for each table the stamp after which nothing will be trimmed for a while. All up to it is given up. */
+    CompletableFuture<TableStamps> promise(Shard shard) {
         pending(
                 shard,
                 heard.values().stream()
                         .filter(each -> context.loop().nowMicros() - each.atMicros <= WISH_LIFE_MICROS)
-                        .mapToLong(each -> each.wish.excessSoonThrough())
-                        .reduce(0, Math::max));
+                        .map(each -> each.wish.excessSoonThrough())
+                        .reduce(TableStamps.NONE, TableStamps::max));
         holdTrims();
         announce(shard, new HeadStart(shard.id()));
-        long going = Math.max(lastPendingTrim(), lapsedThrough);
+        TableStamps going = lastPendingTrim().max(agreed.lapsed());
         if (decidedUnder == null
-                || going <= Math.max(trimmingThrough, shard.logs().history().trimmedThrough())) {
+                || trimmingThrough.max(shard.logs().history().trims()).covers(going)) {
             return CompletableFuture.completedFuture(trimmingThrough);
         }
         CompletableFuture<Boolean> confirmed = settingsCheck.confirm(decidedUnder);
         context.loop().schedule(PATIENCE_MICROS, () -> confirmed.complete(false));
-        return confirmed.thenApply(inForce -> Math.max(inForce ? going : 0, trimmingThrough));
+        return confirmed.thenApply(inForce -> inForce ? going.max(trimmingThrough) : trimmingThrough);
     }
 
-    /** Returns the stamp up to which changes are, or once were, past retention. */
-    long lapsedThrough(Shard shard) {
+    /** Returns for some partitions' tables the stamp up to which changes are, or once were, past retention. */
+    TableStamps lapsedThrough(Shard shard, PartitionSet partitions) {
+        return lapsedThrough(shard).only(partitions::hasSomeOf).max(agreed.lapsedIn(partitions));
+    }
+
+    private TableStamps lapsedThrough(Shard shard) {
         Lapse logged = shard.marks().lapse();
         ClusterSettings settings = context.catalog().settings();
         // An earlier release did not say why it trimmed.
         long byAgeAlone = settings != null && settings.limitsSize()
                 ? 0
                 : shard.logs().history().trimmedThrough();
-        long decided = Math.max(lapsedThrough, pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().lapsed);
-        return Math.max(decided, logged == null ? byAgeAlone : logged.through());
+        TableStamps decided =
+                agreed.lapsed().max(pendingTrims.isEmpty() ? TableStamps.NONE : pendingTrims.getLast().lapsed);
+        return decided.max(logged == null ? TableStamps.ofAll(byAgeAlone) : logged.byTable());
     }
 
     /** Followers do this too, since they may lead next. Only a size limit removes files before they show their age. */
-    void watchStamps(Shard shard, ClusterSettings settings) {
+    void watchStamps(Shard shard, RetentionRules rules) {
         long nowMillis = context.loop().nowMicros() / 1000;
-        ages.watch(shard, nowMillis, settings.retentionMillis());
-        if (settings.limitsSize() && shard.replica().isLeader()) {
-            ages.log(shard, nowMillis, settings.retentionMillis());
+        ages.watch(shard, nowMillis, rules);
+        if (rules.limitAnySize() && shard.replica().isLeader()) {
+            ages.log(shard, nowMillis, rules);
         }
     }
 
     /** Unlike {@link #lapsedThrough}, this needs no file that lives to be old, and says nothing of other shards. */
-    boolean isPastRetention(long stamp) {
+    boolean isPastRetention(long stamp, TableRetention rule) {
         return stamp
                 <= ages.oldThrough(
-                        context.loop().nowMicros() / 1000, context.catalog().retentionMillis());
+                        context.loop().nowMicros() / 1000,
+                        rule.millisUnder(context.catalog().retentionMillis()));
     }
 
     /** Makes the trims that are decided from now on wait for a head start. */
@@ -129,7 +147,8 @@ final class TrimProposer {
     }
 
     /** Notes when the open file got its first change. Followers do too, since they may lead next. */
-    void watchOpenFile(Shard shard) {
+    void watchOpenFile(Shard shard, RetentionRules rules) {
+        fileSpanMillis = shard.replica().isLeader() ? fileSpanMillis(shard, rules) : Long.MAX_VALUE;
         long openStart = shard.logs().history().latest().openStart();
         if (shard.logs().lastStamp() > openStart && watchedStart != openStart) {
             isFirstWatched = watchedStart < 0;
@@ -138,12 +157,12 @@ final class TrimProposer {
         }
     }
 
-    void onWish(Shard shard, int node, Wish wish, boolean isStalledByFullDisks) {
+    void onWish(Shard shard, int node, Wish wish, RetentionRules rules, boolean isStalledByFullDisks) {
         if (wish.settings().limitsSize() && node == context.self()) {
             LastSizeLimit.follow(shard, wish.settings().retentionBytes());
         }
-        if (!wish.settings().equals(decidedUnder)) {
-            decidedUnder = wish.settings();
+        if (!rules.areSameAs(decidedUnder)) {
+            decidedUnder = rules;
             follow();
             heard.clear();
         }
@@ -156,21 +175,22 @@ final class TrimProposer {
         heard.put(node, new Heard(wish, now));
         heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
         Manifest manifest = shard.logs().history().latest();
-        lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
-        long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
+        agreed = agreed.after(
+                median(shard, wish, Wish::oldThrough), median(shard, wish, Wish::lapsedThrough), shard, rules);
+        TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
         pending(shard, through);
         PendingTrim due = pendingTrims.stream()
                 .filter(pending -> now >= pending.atMicros)
                 .reduce((first, later) -> later)
                 .orElse(null);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
-            long pending = Math.max(due.through, through);
+            TableStamps pending = due.through.max(through);
             notingInHaste = afterNotes(
                     notes.proposeThrough(shard, pending),
                     Retention.ROUND_MICROS,
-                    () -> trim(shard, wish.settings(), due, pending));
+                    () -> trim(shard, rules, due, pending.all()));
         } else if (due != null && !isStalledByFullDisks && noting.isDone()) {
-            noteAndTrim(shard, wish.settings(), due);
+            noteAndTrim(shard, rules, due);
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
@@ -180,27 +200,36 @@ final class TrimProposer {
         }
     }
 
-    private void pending(Shard shard, long wished) {
-        Manifest manifest = shard.logs().history().latest();
-        pendingTrims.removeIf(pending -> pending.through <= manifest.trimmedThrough());
-        long through = Math.min(manifest.openStart(), wished);
-        if (through > Math.max(manifest.trimmedThrough(), lastPendingTrim())) {
+    private void pending(Shard shard, TableStamps wished) {
+        TableStamps trims = shard.logs().history().latest().trims();
+        pendingTrims.removeIf(pending -> trims.covers(pending.through));
+        TableStamps through =
+                inEndedFiles(shard, wished.beyond(trims)).max(lastPendingTrim()).beyond(trims);
+        if (!trims.max(lastPendingTrim()).covers(through)) {
             pendingTrims.add(new PendingTrim(through, lapsedThrough(shard), promisedUntilMicros));
         }
     }
 
-    private long lastPendingTrim() {
-        return pendingTrims.isEmpty() ? 0 : pendingTrims.getLast().through;
+    /** A replica that is ahead, or has another history, may name files that this one lacks. */
+    private static TableStamps inEndedFiles(Shard shard, TableStamps wished) {
+        History history = shard.logs().history();
+        TableStamps ended = wished.atMost(history.latest().openStart());
+        return ended.only(table -> history.isBetweenFiles(ended.of(table)));
+    }
+
+    private TableStamps lastPendingTrim() {
+        return pendingTrims.isEmpty() ? TableStamps.NONE : pendingTrims.getLast().through;
     }
 
     /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
-    private void noteAndTrim(Shard shard, ClusterSettings settings, PendingTrim pending) {
-        long graceMicros =
-                settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
+    private void noteAndTrim(Shard shard, RetentionRules rules, PendingTrim pending) {
+        boolean isUrgent =
+                rules.limitAnySize() || Arrays.stream(pending.through.tables()).anyMatch(rules.dropped()::contains);
+        long graceMicros = isUrgent ? 0 : rules.shortestMillis() * 1000 / Retention.GRACES_PER_RETENTION;
         noting = afterNotes(
                 notes.noteThrough(shard, pending.through),
                 Math.max(Retention.ROUND_MICROS, graceMicros),
-                () -> trim(shard, settings, pending, 0));
+                () -> trim(shard, rules, pending, 0));
     }
 
     private CompletableFuture<?> afterNotes(CompletableFuture<?> noted, long patienceMicros, Runnable trim) {
@@ -211,23 +240,25 @@ final class TrimProposer {
     }
 
     /** Trims what is due to be trimmed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */
-    private void trim(Shard shard, ClusterSettings settings, PendingTrim pending, long pendingThrough) {
-        long through = pending.through;
+    private void trim(Shard shard, RetentionRules rules, PendingTrim pending, long pendingThrough) {
+        TableStamps through = pending.through;
         Futures.whenDone(
                 context.loop(),
-                settingsCheck.confirm(settings),
+                settingsCheck.confirm(rules),
                 inForce -> {
                     if (!inForce || !pendingTrims.contains(pending)) {
                         return;
                     }
                     // To wait for the last trim would keep all later ones a round behind.
-                    if (through > trimmingThrough
-                            && through > shard.logs().history().latest().trimmedThrough()) {
+                    if (!trimmingThrough
+                            .max(shard.logs().history().latest().trims())
+                            .covers(through)) {
                         trimmingThrough = through;
                         submit(
                                 shard,
-                                new Command.Trim(through, new Lapse(pending.lapsed)),
-                                () -> trimmingThrough = trimmingThrough == through ? 0 : trimmingThrough);
+                                new Command.Trim(through, pending.lapsed),
+                                () -> trimmingThrough =
+                                        trimmingThrough.equals(through) ? TableStamps.NONE : trimmingThrough);
                     }
                     if (pendingThrough > 0) {
                         announce(shard, new TrimPending(shard.id(), pendingThrough));
@@ -236,25 +267,49 @@ final class TrimProposer {
                 context.loop()::fail);
     }
 
-    /** Returns the highest stamp that a majority of the voters have reached in their wishes. */
-    private long agreed(Shard shard, ToLongFunction<Wish> stamp) {
-        long[] votes = shard.replica().members().voters().stream()
-                .map(heard::get)
-                .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
-                .sorted()
-                .toArray();
-        return votes[(votes.length - 1) / 2];
+    /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
+    private long[] median(Shard shard, Wish latest, Function<Wish, long[]> stamps) {
+        long ended = shard.logs().history().latest().openStart();
+        long[] medians = new long[stamps.apply(latest).length];
+        Arrays.setAll(medians, retention -> {
+            long[] votes = shard.replica().members().voters().stream()
+                    .map(heard::get)
+                    .mapToLong(each -> each == null ? 0 : stamps.apply(each.wish)[retention])
+                    .sorted()
+                    .toArray();
+            return Math.min(ended, votes[(votes.length - 1) / 2]);
+        });
+        return medians;
+    }
+
+    /** Returns for how long the open file may take changes: by the shortest retention of its tables. */
+    private static long fileSpanMillis(Shard shard, RetentionRules rules) {
+        long usual = rules.cluster().retentionMillis() / Retention.FILES_PER_RETENTION;
+        PartitionLogs logs = shard.logs();
+        if (rules.areUniform() || logs.lastStamp() <= logs.history().latest().openStart()) {
+            return usual;
+        }
+        long shortest = logs.tablesChangedAfter(
+                        PartitionSet.ALL, logs.history().latest().openStart())
+                .mapToLong(rules::millisOf)
+                .min()
+                .orElse(0);
+        long longest = logs.retainedTables(PartitionSet.ALL)
+                .mapToLong(rules::millisOf)
+                .max()
+                .orElse(0);
+        return Math.max(shortest / Retention.FILES_PER_RETENTION, Math.min(usual, longest / MOST_FILES_PER_RETENTION));
     }
 
     /** Needless files take the room of changes, so the time of day judges only the one that may be from before a restart. */
     private boolean isOpenFileOld(Shard shard, Manifest manifest) {
-        long spanMillis = context.catalog().retentionMillis() / Retention.FILES_PER_RETENTION;
+
         long stamp = manifest.openWindows() > 0
                 ? manifest.openFirstStamp()
                 : shard.logs().lastStamp();
-        return (isFirstWatched && context.stampMillis() - Stamps.toMillis(stamp) > spanMillis)
+        return (isFirstWatched && context.stampMillis() - Stamps.toMillis(stamp) > fileSpanMillis)
                 || (watchedStart == manifest.openStart()
-                        && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
+                        && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > fileSpanMillis);
     }
 
     private void announce(Shard shard, Message news) {

@@ -1,11 +1,13 @@
 package braid.shard;
 
+import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
+import braid.model.PartitionSet;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
@@ -17,9 +19,16 @@ import java.util.Map;
  */
 final class BatchValidator {
     private final Map<Integer, Feed> tables;
+    private final DroppedTables dropped;
+
+    /** The tables that only the shard's log knows to be dropped. */
+    private final PartitionSet droppedInLog;
+
     private final ChangeFormat change = new ChangeFormat();
 
-    BatchValidator(Map<Integer, Feed> tables) {
+    BatchValidator(Map<Integer, Feed> tables, DroppedTables dropped, PartitionSet droppedInLog) {
+        this.dropped = dropped;
+        this.droppedInLog = droppedInLog;
         this.tables = tables;
     }
 
@@ -43,6 +52,12 @@ final class BatchValidator {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 long id = in.readVarint();
                 if (feed == null || table == null || table.id() != PartitionIds.table(id)) {
+                    if (Batch.isPermanent(batch.session()) && dropped.contains(PartitionIds.table(id))) {
+                        // An intake can only finish a round that it has committed. Retention then removes the change.
+                        change.read(in);
+                        change.validate();
+                        continue;
+                    }
                     feed = feedOf(id, batch);
                     table = feed.tables().get(0);
                     if (!table.pinned() && batch.changes().length() > Limits.BATCH_BYTES) {
@@ -72,6 +87,9 @@ final class BatchValidator {
         Feed feed = tables.get(PartitionIds.table(partitionId));
         if (feed == null) {
             throw batch.unknownTable(PartitionIds.table(partitionId));
+        }
+        if (droppedInLog.hasSomeOf(feed.id()) && !Batch.isPermanent(batch.session())) {
+            throw DropNotes.refusal(feed.id());
         }
         return feed;
     }

@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.model.Dates;
 import braid.model.Piece;
+import braid.model.TableStamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -29,11 +30,23 @@ public sealed interface Command {
      * Drops the history files that lie wholly at or below a stamp.
      *
      * @param lapse how far the shard's changes were past retention then. Older logs do not say
+     * @param tables null unless some tables are trimmed further, each up to the end of a file
      */
     @Tag(4)
-    record Trim(long throughStamp, LogMarks.@Nullable Lapse lapse) implements Command {
+    record Trim(
+            long throughStamp,
+            LogMarks.@Nullable Lapse lapse,
+            @Nullable TableStamps tables) implements Command {
         public Trim(long throughStamp) {
-            this(throughStamp, null);
+            this(throughStamp, null, null);
+        }
+
+        public Trim(TableStamps through, TableStamps lapsed) {
+            this(through.all(), LogMarks.Lapse.of(lapsed), through.unlessUniform());
+        }
+
+        TableStamps through() {
+            return TableStamps.stored(throughStamp, tables);
         }
     }
 
@@ -41,9 +54,12 @@ public sealed interface Command {
      * From now on, readers that start at the earliest change leave out those at or below a stamp.
      *
      * @param mayLower false in older logs, where such an entry does nothing unless it raises the start
+     * @param tables those whose own start moves. A table starts at the later of that and the stamp for all
      */
     @Tag(5)
-    record MoveStart(long throughStamp, boolean mayLower) implements Command {}
+    record MoveStart(long throughStamp, boolean mayLower, List<TableStart> tables) implements Command {}
+
+    record TableStart(int table, long throughStamp) {}
 
     /** Replaces the shard's dates. It changes the time of no change before it. */
     @Tag(7)

@@ -15,7 +15,7 @@ import java.util.Map;
  * replicas. Then each node purges its journal, because obsolete records stay in its files until they are written over.
  * Neither step is taken unless something was written since the last, so an idle cluster falls silent.
  *
- * <p>Changes can leave history sooner: by size, by a lowered retention, or with a replica that moves away. The journal is
+ * <p>Changes can leave history sooner: by size, by a lowered retention or a table's shorter one, by a drop, or with a replica that moves away. The journal is
  * then purged at once, unless it has lost them already. Those that an intake forwarded to other shards
  * have an {@link ErasureNote} instead.
  */
@@ -121,14 +121,14 @@ final class JournalExpiry {
     private boolean holdsWhatHistoryHasLost() {
         shards.all()
                 .forEach(shard -> erasedThrough.putIfAbsent(
-                        shard.id(), shard.logs().history().trimmedThrough()));
+                        shard.id(), shard.logs().history().trims().highest()));
         return erasedThrough.entrySet().stream().anyMatch(erased -> {
             Shard shard = shards.get(erased.getKey());
             if (shard == null) {
                 return true;
             }
             History history = shard.logs().history();
-            return Math.min(history.trimmedThrough(), history.checkpointedThrough()) > erased.getValue();
+            return Math.min(history.trims().highest(), history.checkpointedThrough()) > erased.getValue();
         });
     }
 

@@ -56,8 +56,11 @@ final class LeaderRounds {
         gather.flushSoon();
     }
 
-    BatchValidator admission() {
-        return new BatchValidator(context.catalog().tables());
+    BatchValidator admission(Shard shard) {
+        return new BatchValidator(
+                context.catalog().tables(),
+                context.catalog().droppedTables(),
+                DropNotes.aheadOf(context.catalog(), shard));
     }
 
     /** Returns the size from which a piece compresses well alone. Less is compressed with its neighbours, in a page or a window. */

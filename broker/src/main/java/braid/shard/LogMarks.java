@@ -2,9 +2,12 @@ package braid.shard;
 
 import braid.model.Dates;
 import braid.model.Dates.Span;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.raft.TermStart;
 import braid.shard.StepFunction.Step;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,8 @@ public final class LogMarks {
             @Nullable Lapse lapse,
             List<Span> gaps,
             @Nullable Restart restart,
-            @Nullable Dates dates) {}
+            @Nullable Dates dates,
+            List<TableStarts.Saved> tableStarts) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
@@ -37,7 +41,15 @@ public final class LogMarks {
     public record Restart(long after, long shared) {}
 
     /** The changes up to a stamp have been past retention. Later ones that are gone were trimmed for the size. */
-    public record Lapse(long through) {}
+    public record Lapse(long through, @Nullable TableStamps tables) {
+        static Lapse of(TableStamps stamps) {
+            return new Lapse(stamps.all(), stamps.unlessUniform());
+        }
+
+        public TableStamps byTable() {
+            return TableStamps.stored(through, tables);
+        }
+    }
 
     /** For each stamp, the id of the term in which it was closed. */
     final StepFunction epochs;
@@ -45,6 +57,7 @@ public final class LogMarks {
     /** For each stamp, where a reader begins that starts at the earliest change then. */
     private final StepFunction starts;
 
+    private final TableStarts tableStarts;
     final ChangeGaps gaps;
 
     private long coldStartAfter;
@@ -57,6 +70,7 @@ public final class LogMarks {
     LogMarks(@Nullable Saved saved) {
         epochs = new StepFunction(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
         starts = new StepFunction(saved == null ? List.of() : saved.starts);
+        tableStarts = new TableStarts(saved == null ? List.of() : saved.tableStarts);
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
@@ -66,14 +80,26 @@ public final class LogMarks {
         dates = saved == null ? null : saved.dates;
     }
 
-    /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
-    public long startAt(long stamp) {
-        return starts.at(stamp).value();
+    /** Returns for some partitions' tables the stamp through which retention had given up their changes, as far as readers were told by then. */
+    public TableStamps startsAt(long stamp, PartitionSet partitions) {
+        return tableStarts.at(stamp, partitions, starts.at(stamp).value());
+    }
+
+    /** Returns the entry that gives some partitions' tables these starts, or null if they have them. */
+    public Command.@Nullable MoveStart moveTo(TableStamps wanted, PartitionSet partitions) {
+        TableStamps present = tableStarts.at(Long.MAX_VALUE, partitions, wanted.all());
+        List<Command.TableStart> moved = Arrays.stream(wanted.max(present).tables())
+                .filter(table -> partitions.hasSomeOf(table) && wanted.of(table) != present.of(table))
+                .mapToObj(table -> new Command.TableStart(table, wanted.of(table)))
+                .toList();
+        return moved.isEmpty() && wanted.all() == starts.at(Long.MAX_VALUE).value()
+                ? null
+                : new Command.MoveStart(wanted.all(), true, moved);
     }
 
     /** Returns the stamp of the entry that last moved the start, or {@link Stamps#NONE}. */
     public long startMovedAt() {
-        return Math.max(Stamps.NONE, starts.last().after() + 1);
+        return Math.max(tableStarts.movedAt(), starts.last().after() + 1);
     }
 
     /** Returns the id of the term in which a stamp was closed. */
@@ -135,6 +161,7 @@ public final class LogMarks {
     }
 
     void onStartMoved(long stamp, Command.MoveStart move) {
+        tableStarts.onMoved(stamp, move);
         if (move.mayLower() || move.throughStamp() > starts.last().value()) {
             starts.add(new Step(stamp - 1, move.throughStamp()));
         }
@@ -143,8 +170,10 @@ public final class LogMarks {
     void onTrimmed(Command.Trim trim) {
         epochs.forgetThrough(trim.throughStamp(), EPOCHS_KEPT);
         starts.forgetThrough(trim.throughStamp(), STARTS_KEPT);
-        if (lapse == null || (trim.lapse() != null && trim.lapse().through > lapse.through)) {
-            lapse = trim.lapse();
+        if (trim.lapse() != null) {
+            lapse = lapse == null
+                    ? trim.lapse()
+                    : Lapse.of(lapse.byTable().max(trim.lapse().byTable()));
         }
     }
 
@@ -158,6 +187,7 @@ public final class LogMarks {
                 lapse,
                 gaps.toCheckpoint(),
                 restart,
-                dates);
+                dates,
+                tableStarts.toCheckpoint());
     }
 }

@@ -4,13 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
-import braid.model.PartitionIds;
 import braid.model.PartitionSet;
-import braid.partition.PartitionLogs;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -43,28 +38,9 @@ public final class LostTables {
         }
         TreeSet<Integer> known = new TreeSet<>(catalog.tables().keySet());
         known.addAll(GivenUp.in(catalog).tables);
-        PartitionLogs logs = shard.logs();
-        // This count visits no partition, and is nearly always 0.
-        if (logs.countThrough(allBut(known), logs.lastStamp()).getNow(1L) == 0) {
-            return List.of();
-        }
-        return Arrays.stream(logs.activityAfter(logs.history().trimmedThrough()).partitions())
-                .mapToObj(PartitionIds::table)
-                .filter(table -> !known.contains(table))
-                .distinct()
-                .toList();
-    }
-
-    private static PartitionSet allBut(SortedSet<Integer> tables) {
-        List<PartitionSet> gaps = new ArrayList<>();
-        long from = 0;
-        for (int table : tables) {
-            if (from < PartitionIds.of(table, 0)) {
-                gaps.add(PartitionSet.range(from, PartitionIds.of(table, 0)));
-            }
-            from = PartitionIds.of(table + 1, 0);
-        }
-        gaps.add(PartitionSet.range(from, PartitionIds.END));
-        return PartitionSet.union(gaps);
+        PartitionSet unknown = PartitionSet.ALL
+                .without(PartitionSet.ofTables(known.stream().mapToInt(id -> id).toArray()))
+                .without(catalog.droppedTables().ids());
+        return shard.logs().retainedTables(unknown).boxed().toList();
     }
 }

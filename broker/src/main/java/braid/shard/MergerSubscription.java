@@ -9,6 +9,7 @@ import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.partition.Registration;
 import braid.partition.Slice;
 import braid.peer.OutgoingSubscription;
@@ -134,9 +135,10 @@ final class MergerSubscription extends OutgoingSubscription {
         ready = limit < shard.closedStamp();
         mostCredit = Math.max(mostCredit, credit());
         int maxBytes = (int) Math.max(Math.min(MIN_READ_BYTES, mostCredit), Math.min(MAX_READ_BYTES, credit()));
-        long start = Math.max(nothingThrough, shard.marks().startAt(request.earliestAt()));
+        TableStamps starts = shard.marks().startsAt(request.earliestAt(), request.partitions());
+        long start = Math.max(nothingThrough, starts.lowestIn(request.partitions()));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
-        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
+        CompletableFuture<Slice> result = shard.logs().readFrom(starts, request.partitions(), after, limit, maxBytes);
         boolean fromMemory = result.isDone();
         boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
         Futures.whenDone(

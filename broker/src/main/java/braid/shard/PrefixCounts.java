@@ -8,6 +8,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
+import braid.model.TableStamps;
 import braid.partition.Slice;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.CountMatching;
@@ -51,8 +52,9 @@ public final class PrefixCounts {
 
     private CompletableFuture<Counted> count(Shard shard, CountMatching request) {
         int recoveries = context.catalog().recoveries().size();
+        TableStamps starts = shard.marks().startsAt(request.earliestAt(), request.partitions());
         long start = Math.max(
-                shard.marks().startAt(request.earliestAt()),
+                starts.lowestIn(request.partitions()),
                 TrimNote.nothingThrough(shard, request.stretch(), recoveries, request.after()));
         NavigableMap<Position, Span> spans = known.computeIfAbsent(
                 new Subject(shard.id(), shard.replica().term(), recoveries, request.partitions(), request.prefixes()),
@@ -61,12 +63,15 @@ public final class PrefixCounts {
             known.remove(known.keySet().iterator().next());
         }
         // What has been trimmed must be refused.
-        spans.headMap(Position.endOf(shard.logs().history().trimmedThrough())).clear();
+        spans.headMap(Position.endOf(shard.logs().history().trims().highestIn(request.partitions())))
+                .clear();
         if (spans.values().stream().filter(span -> span.bytes < SPAN_BYTES).count() > MOST_SMALL_SPANS) {
             spans.values().removeIf(span -> span.bytes < SPAN_BYTES);
         }
         Position after = request.after().completeStamp() < start ? Position.endOf(start) : request.after();
-        return new Walk(shard, request, spans).from(after, 0);
+        // Counts that leave out a table are of no use to other readers.
+        return new Walk(shard, request, starts, after.completeStamp() < starts.highest() ? new TreeMap<>() : spans)
+                .from(after, 0);
     }
 
     private static Span spanOf(Slice slice, Position after, List<String> prefixes) {
@@ -87,11 +92,13 @@ public final class PrefixCounts {
     private final class Walk {
         private final Shard shard;
         private final CountMatching request;
+        private final TableStamps starts;
         private final NavigableMap<Position, Span> spans;
         private final long through;
         private final long deadline = context.loop().nowMicros() + PATIENCE_MICROS;
 
-        Walk(Shard shard, CountMatching request, NavigableMap<Position, Span> spans) {
+        Walk(Shard shard, CountMatching request, TableStamps starts, NavigableMap<Position, Span> spans) {
+            this.starts = starts;
             this.shard = shard;
             this.request = request;
             this.spans = spans;
@@ -117,7 +124,7 @@ public final class PrefixCounts {
             Position next = spans.higherKey(Position.passed(at.stamp()));
             long limit = next == null ? through : Math.min(through, next.stamp());
             return shard.logs()
-                    .read(request.partitions(), at, limit, SPAN_BYTES)
+                    .readFrom(starts, request.partitions(), at, limit, SPAN_BYTES)
                     .thenCompose(slice ->
                             context.host().worker("prefix-count").submit(() -> spanOf(slice, at, request.prefixes())))
                     .thenCompose(span -> {

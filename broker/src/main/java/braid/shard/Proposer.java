@@ -169,7 +169,7 @@ final class Proposer {
                 bytes,
                 pendingTerm,
                 leading.tickStamp(),
-                leading.admission(),
+                leading.admission(shard),
                 shard.logs().watchedBounds(),
                 leading.compressFrom(),
                 shard.room().kib(),

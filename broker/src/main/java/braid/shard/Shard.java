@@ -430,7 +430,7 @@ public final class Shard implements StateMachine {
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
-            logs.trim(trim.throughStamp());
+            logs.trim(trim.through());
             marks.onTrimmed(trim);
         } else if (command instanceof MoveStart move) {
             marks.onStartMoved(entry.stamp(), move);

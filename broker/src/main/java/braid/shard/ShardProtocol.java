@@ -1,10 +1,12 @@
 package braid.shard;
 
+import braid.catalog.Edition;
 import braid.model.Dates;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.View;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Allow;
@@ -121,13 +123,19 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             implements ToShard<Stamped> {}
 
     /**
-     * Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size.
+     * The last change that is given up has the stamp {@code through}. Each table's changes are given up as far as {@code byTable} says: those up to
+     * {@code lapsed} for their age, and the others for a size.
      *
      * @param silent the only shards that may have younger changes up to {@code lapsed}
      * @param isBySize whether changes of the partitions are among those others
      */
     @Tag(381)
-    public record GivenUp(long through, long lapsed, List<Integer> silent, boolean isBySize) implements Message {}
+    public record GivenUp(long through, TableStamps byTable, TableStamps lapsed, List<Integer> silent, boolean isBySize)
+            implements Message {}
+
+    /** Logs which tables an edition of the catalog has dropped. See {@link DropNotes}. */
+    @Tag(1250)
+    public record NoteDrops(int shard, Edition edition, PartitionSet tables) implements ToShard<Stamped> {}
 
     /**
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.
@@ -181,7 +189,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
     @Tag(74)
-    public record FixStart(int shard) implements ToShard<Stamped> {}
+    public record FixStart(int shard, PartitionSet tables) implements ToShard<Stamped> {}
 
     /**
      * Asks up to which stamp a start at the earliest lacks changes of some partitions. The answer is 0 if it lacks none.

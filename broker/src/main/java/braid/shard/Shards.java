@@ -7,6 +7,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.Words;
 import braid.partition.Storage;
 import braid.peer.NodeContext;
@@ -26,6 +27,7 @@ import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.FindEnd;
 import braid.shard.ShardProtocol.JudgeNumber;
+import braid.shard.ShardProtocol.NoteDrops;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
 import braid.shard.ShardProtocol.ReadClosedStamp;
@@ -308,6 +310,7 @@ public final class Shards {
                 (shard, judge) ->
                         CompletableFuture.completedFuture(shard.sessions().check(judge.check())));
         serve(Count.class, Shards::count);
+        serve(NoteDrops.class, DropNotes::note);
         LossJudge.serve(this, context.catalog());
         ShardDates.serve(this);
         ShiftTeller.start(context);
@@ -316,10 +319,15 @@ public final class Shards {
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
-        long start = shard.marks().startAt(count.earliestAt());
-        long stamp = Math.min(Math.max(count.stamp(), start), shard.closedStamp());
+        TableStamps stamps = shard.marks()
+                .startsAt(count.earliestAt(), count.partitions())
+                .atLeast(count.stamp())
+                .atMost(shard.closedStamp());
+        long stamp = stamps.all();
         return count.cuts().length == 0
-                ? shard.logs().countThrough(count.partitions(), stamp).thenApply(changes -> new Counted(changes, stamp))
+                ? shard.logs()
+                        .countThrough(count.partitions(), stamps)
+                        .thenApply(changes -> new Counted(changes, stamp))
                 : shard.logs()
                         .countThrough(count.partitions(), stamp, count.cuts())
                         .thenApply(sums -> new Counted(Arrays.stream(sums).sum(), stamp, sums));

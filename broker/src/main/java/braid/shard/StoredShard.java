@@ -108,12 +108,12 @@ public final class StoredShard {
     }
 
     public boolean hasChangeAfter(int table, long stamp) {
-        return stamp < unsealed.lastStamp() && unsealed.hasChangedAfter(partitionsOf(table), stamp);
+        return stamp < unsealed.lastStamp() && unsealed.hasChangedAfter(PartitionSet.ofTables(table), stamp);
     }
 
     /** Returns whether a table is sure to have had a change up to a stamp. It reads only the later ones. */
     public boolean hasChangeThrough(int table, long stamp) throws IOException {
-        if (stamp == Stamps.NONE || stamp < history.manifest().trimmedThrough()) {
+        if (stamp == Stamps.NONE || stamp < history.manifest().trims().of(table)) {
             return false;
         }
         Set<Long> begunLater = new HashSet<>();
@@ -134,14 +134,10 @@ public final class StoredShard {
 
     /** Hands over a table's retained changes after a stamp, in the order in which they were saved. */
     public void read(int table, long after, Consumer<Piece> use) throws IOException {
-        PartitionSet partitions = partitionsOf(table);
-        history.read(partitions, after, use);
+        PartitionSet partitions = PartitionSet.ofTables(table);
+        history.read(table, after, use);
         unsealed.piecesAfter(Math.max(after, history.manifest().through())).stream()
                 .filter(piece -> partitions.contains(piece.partition()))
                 .forEach(use);
-    }
-
-    private static PartitionSet partitionsOf(int table) {
-        return PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
     }
 }

@@ -10,6 +10,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.LastChange;
@@ -49,19 +50,22 @@ public final class TrimNotes {
         shards.serve(NoteEmptied.class, this::noteEmptied);
     }
 
-    /** Notes the changes up to a stamp, one feed after the other. A feed whose changes cannot be read is left out. */
-    public CompletableFuture<?> noteThrough(Shard shard, long through) {
+    /** Notes the changes up to the furthest trim of a feed's tables, one feed after the other. A feed whose changes cannot be read is left out. */
+    public CompletableFuture<?> noteThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> note(shard, feed, end, false));
     }
 
     /** The same, but it ends once the notes have their place in the log. Full disks save them when the trim has made room. */
-    public CompletableFuture<?> proposeThrough(Shard shard, long through) {
+    public CompletableFuture<?> proposeThrough(Shard shard, TableStamps through) {
         return forEachFeed(through, (feed, end) -> propose(shard, feed, end, false));
     }
 
-    private CompletableFuture<?> forEachFeed(long through, BiFunction<Feed, Long, CompletableFuture<?>> note) {
+    private CompletableFuture<?> forEachFeed(TableStamps trim, BiFunction<Feed, Long, CompletableFuture<?>> note) {
         CompletableFuture<?> done = completedFuture(null);
         for (Feed feed : context.catalog().feeds()) {
+            long through = feed.tables().stream()
+                    .mapToLong(table -> trim.of(table.id()))
+                    .reduce(trim.all(), Math::max);
             long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
             if (end > Stamps.NONE && end <= through) {
                 done = done.thenCompose(earlier -> note.apply(feed, end).exceptionally(unreadable -> null));

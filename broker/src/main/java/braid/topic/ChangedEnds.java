@@ -10,6 +10,7 @@ import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.model.TableStamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaChecks.Ends;
 import braid.protocol.KafkaChecks.FindEnds;
@@ -94,7 +95,9 @@ final class ChangedEnds {
 
     private CompletableFuture<Ends> count() {
 
-        long trimmed = ExpiryCheck.trimmedThrough(shard);
+        TableStamps trims = ExpiryCheck.trimsOf(shard);
+        long trimmed =
+                feed.tables().stream().mapToLong(table -> trims.of(table.id())).sum();
         return searchInTurn(first.streamOf(fromSlot), first.streamOf(toSlot - 1))
                 .thenApply(changed -> new Ends(through, changed, trimmed, 0));
     }

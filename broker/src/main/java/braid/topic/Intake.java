@@ -20,6 +20,7 @@ import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Confirmations;
+import braid.shard.DropNotes;
 import braid.shard.ErasureNote;
 import braid.shard.LeaderStopwatch;
 import braid.shard.LossJudge;
@@ -609,6 +610,7 @@ final class Intake {
 
     private void validate(ProducerBatch batch, Submission into) {
         try {
+            DropNotes.requireCurrent(batch.table(), shard, context.catalog());
             into.shards.add(Splitter.shardsOf(batch, context.catalog()));
             into.outcomes.add(SAVED);
         } catch (BraidException refusal) {

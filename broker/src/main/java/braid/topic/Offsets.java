@@ -16,6 +16,7 @@ import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.SearchTime;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
@@ -43,7 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -186,14 +187,16 @@ final class Offsets {
                         }))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)))
                 .thenCompose(first -> {
-                    IntToLongFunction gone = shard -> given.values().stream()
+                    IntFunction<TableStamps> gone = shard -> given.values().stream()
                             .filter(other -> !other.silent().contains(shard))
-                            .mapToLong(GivenUp::lapsed)
-                            .reduce(requireNonNull(given.get(shard)).through(), Math::max);
+                            .map(GivenUp::lapsed)
+                            .reduce(requireNonNull(given.get(shard)).byTable(), TableStamps::max);
                     boolean isTrimmedBySize =
                             first.changes > 0 && given.values().stream().anyMatch(GivenUp::isBySize);
 
-                    return (given.keySet().stream().allMatch(shard -> gone.applyAsLong(shard) == first.stamp)
+                    return (partitions.entrySet().stream()
+                                            .allMatch(part ->
+                                                    gone.apply(part.getKey()).lowestIn(part.getValue()) == first.stamp)
                                     ? completedFuture(first.changes)
                                     : countAt(gone))
                             .thenApply(
@@ -324,11 +327,14 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> at(long stamp) {
-        return countAt(shard -> stamp).thenApply(changes -> new Point(changes, stamp));
+        return countAt(shard -> TableStamps.ofAll(stamp)).thenApply(changes -> new Point(changes, stamp));
     }
 
-    private CompletableFuture<Long> countAt(IntToLongFunction stampOfShard) {
-        return each((shard, set) -> count(new Count(shard, set, stampOfShard.applyAsLong(shard))))
+    private CompletableFuture<Long> countAt(IntFunction<TableStamps> stampsOfShard) {
+        return each((shard, set) -> stampsOfShard.apply(shard).split(set).entrySet().stream()
+                        .map(part -> count(new Count(shard, part.getValue(), part.getKey())))
+                        .reduce((some, more) -> some.thenCombine(more, Long::sum))
+                        .orElseThrow())
                 .thenApply(LongStream::sum)
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }

@@ -11,6 +11,7 @@ import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.shard.DropNotes;
 import braid.shard.ProducerMarks;
 import braid.shard.ProducerMarks.BatchOffset;
 import braid.shard.ProducerMarks.BatchStart;
@@ -94,6 +95,7 @@ final class PinnedRound {
     }
 
     private Feed checkedTableOf(ProducerBatch batch) {
+        DropNotes.requireCurrent(batch.table(), shard, catalog);
         Feed feed = Splitter.feedOf(batch, catalog);
         Table table = feed.tables().get(0);
         Splitter.check(batch, table, partition -> {

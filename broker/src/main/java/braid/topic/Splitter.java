@@ -1,6 +1,7 @@
 package braid.topic;
 
 import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -143,6 +144,9 @@ final class Splitter {
     /** Returns the own feed of a batch's table. */
     static Feed feedOf(ProducerBatch batch, Catalog catalog) {
         Feed feed = catalog.tables().get(batch.table());
+        if (feed == null && catalog.droppedTables().contains(batch.table())) {
+            throw DroppedTables.refusal();
+        }
         if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import braid.catalog.RetentionRules;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
@@ -10,7 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Tells the intakes of trims under a limit of size, since their journals have the values that they forwarded. */
+/** Tells the intakes of trims that can come before the cluster's retention, since their journals have the values that they forwarded. */
 final class TrimNotices {
     private static final long ROUND_MICROS = 1_000_000;
 
@@ -28,15 +29,18 @@ final class TrimNotices {
     static void start(NodeContext context, Shards shards) {
         TrimNotices notices = new TrimNotices(context);
         context.loop().every(ROUND_MICROS, () -> {
-            var settings = context.catalog().settings();
-            if (settings != null && settings.limitsSize()) {
+            RetentionRules rules = context.catalog().rules();
+            if (rules != null
+                    && (rules.cluster().limitsSize()
+                            || !rules.areUniform()
+                            || !rules.dropped().ids().isEmpty())) {
                 shards.all().forEach(notices::tellIfDue);
             }
         });
     }
 
     private void tellIfDue(Shard shard) {
-        long trimmed = shard.logs().history().trimmedThrough();
+        long trimmed = shard.logs().history().trims().highest();
         if (!shard.replica().isLeader() || trimmed <= told.getOrDefault(shard.id(), 0L) || !telling.add(shard.id())) {
             return;
         }

@@ -44,8 +44,8 @@ public final class Upkeep implements Shards.Fetcher {
     }
 
     public void start(Shards shards) {
-        SegmentCleaner cleaner =
-                new SegmentCleaner(context.loop(), shards, shards.storage(), context.catalog()::retentionMillis);
+        SegmentCleaner cleaner = new SegmentCleaner(
+                context.loop(), shards, shards.storage(), context.catalog()::shortestRetentionMillis);
         Repair repair = new Repair(context, shards, copier);
         Scrub scrub = new Scrub(context.loop(), shards, context.catalog()::retentionMillis);
         Retention retention = new Retention(context, shards, cleaner);
@@ -62,7 +62,7 @@ public final class Upkeep implements Shards.Fetcher {
         shards.serve(LastingEarliest.class, retention::lastingEarliest);
         shards.serve(GivenEarliest.class, retention::givenEarliest);
         shards.serve(FindTrim.class, retention::findTrim);
-        shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
+        shards.serve(FixStart.class, retention::fixStart);
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
@@ -92,6 +92,7 @@ public final class Upkeep implements Shards.Fetcher {
                         (link, offer) -> offers.onOffer(link.node(), offer, history(shards, offer.shard())));
         context.counters().add("history_copied_bytes_total", copier::bytesCopied);
 
+        context.counters().add("history_rewritten_bytes_total", shards.storage()::bytesRewritten);
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);
     }

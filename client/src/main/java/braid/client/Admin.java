@@ -9,6 +9,7 @@ import braid.model.Earliest;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.TableRetention;
 import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.AdminProtocol.AllowUnaligned;
 import braid.protocol.AdminProtocol.ChangeSettings;
@@ -41,6 +42,14 @@ import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.FoundingProtocol.Founded;
 import braid.protocol.FoundingProtocol.InitCluster;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.TableProtocol.ChangeRetention;
+import braid.protocol.TableProtocol.DropTable;
+import braid.protocol.TableProtocol.PreviewDrop;
+import braid.protocol.TableProtocol.PreviewRetention;
+import braid.protocol.TableProtocol.ReadRetentions;
+import braid.protocol.TableProtocol.RetentionChange;
+import braid.protocol.TableProtocol.Retentions;
+import braid.protocol.TableProtocol.TableDrop;
 import braid.wire.Message;
 import java.time.Duration;
 import java.util.Collection;
@@ -68,12 +77,18 @@ public final class Admin {
     private final BraidClient client;
     private final Supplier<CompletableFuture<Void>> stillWanted;
     private final boolean unaligned;
+    private final TableRetention retention;
 
     Admin(BraidClient client) {
-        this(client, () -> CompletableFuture.completedFuture(null), false);
+        this(client, () -> CompletableFuture.completedFuture(null), false, TableRetention.DEFAULT);
     }
 
-    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted, boolean unaligned) {
+    private Admin(
+            BraidClient client,
+            Supplier<CompletableFuture<Void>> stillWanted,
+            boolean unaligned,
+            TableRetention retention) {
+        this.retention = retention;
         this.unaligned = unaligned;
         this.client = client;
         this.stillWanted = stillWanted;
@@ -81,7 +96,7 @@ public final class Admin {
 
     /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
     public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
-        return new Admin(client, check, unaligned);
+        return new Admin(client, check, unaligned, retention);
     }
 
     /**
@@ -89,7 +104,12 @@ public final class Admin {
      * topics of the same size. Otherwise those get {@linkplain Feed#hasTopic none}, since a join by partition would miss rows.
      */
     public Admin unaligned() {
-        return new Admin(client, stillWanted, true);
+        return new Admin(client, stillWanted, true, retention);
+    }
+
+    /** Returns an admin whose new tables have a retention of their own. */
+    public Admin keeping(TableRetention own) {
+        return new Admin(client, stillWanted, unaligned, own);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -109,8 +129,8 @@ public final class Admin {
     /** Does the same, and says how the table's Kafka producers must place keys. */
     public CompletableFuture<Feed> createTable(
             String name, int partitions, String delimiter, int streams, Partitioner partitioner) {
-        return once(ticket ->
-                        new CreateTable(ticket, name, partitions, delimiter, streams, false, partitioner, unaligned))
+        return once(ticket -> new CreateTable(
+                        ticket, name, partitions, delimiter, streams, false, partitioner, unaligned, retention))
                 .thenApply(Created::feed);
     }
 
@@ -127,13 +147,58 @@ public final class Admin {
 
     /** Does the same, and says how the table's producers must place keys. */
     public CompletableFuture<Feed> createPinnedTable(String name, int partitions, Partitioner partitioner) {
-        return once(ticket -> new CreateTable(ticket, name, partitions, "", partitions, true, partitioner, unaligned))
+        return once(ticket -> new CreateTable(
+                        ticket, name, partitions, "", partitions, true, partitioner, unaligned, retention))
                 .thenApply(Created::feed);
     }
 
     /** Says how a table's Kafka producers must place keys from now on. In a pinned table, saved keys stay where they are. */
     public CompletableFuture<Feed> setPartitioner(String table, Partitioner partitioner) {
         return once(ticket -> new SetPartitioner(ticket, table, partitioner)).thenApply(Created::feed);
+    }
+
+    /** Returns the retention of each of some tables. A feed of several has the least of theirs. */
+    public CompletableFuture<List<TableRetention>> retentionsOf(List<String> tables) {
+        return client.call(new ReadRetentions(tables)).thenApply(Retentions::retentions);
+    }
+
+    /** Says what other values of a {@link TableRetention} would remove. A null leaves one as it is. */
+    public CompletableFuture<RetentionChange> previewRetention(
+            String table, @Nullable Long millis, @Nullable Long bytes) {
+        return client.call(new PreviewRetention(table, millis, bytes));
+    }
+
+    /** Returns the groups that are so far behind that a change would expire them, among those that this client may see. */
+    public CompletableFuture<List<String>> groupsExpiredBy(RetentionChange previewed) {
+        return previewed.changes() == 0 && previewed.uncountedShards().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : TableReaders.unlessShardsAreDown(
+                        TableReaders.behindBy(client, previewed.table(), previewed.safeLagMillis()),
+                        previewed.uncountedShards());
+    }
+
+    /** Makes a previewed change, also one that removes history. Fails with {@code CONFLICT} if another came between. */
+    public CompletableFuture<Void> changeRetention(RetentionChange previewed) {
+        return once(ticket -> new ChangeRetention(
+                        ticket, previewed.table(), previewed.identity(), previewed.before(), previewed.after()))
+                .thenAccept(done -> {});
+    }
+
+    /** Says what {@link #dropTable} would remove. Both fail with {@code CONFLICT} while another feed has the table. */
+    public CompletableFuture<TableDrop> previewDropTable(String table) {
+        return client.call(new PreviewDrop(table));
+    }
+
+    /** Returns the groups that read a table which is to be dropped, among those that this client may see. */
+    public CompletableFuture<List<String>> groupsStoppedBy(TableDrop previewed) {
+        return TableReaders.unlessShardsAreDown(
+                TableReaders.of(client, Set.of(previewed.table())), previewed.uncountedShards());
+    }
+
+    /** Drops the previewed table with all its changes, and never a later one of its name. Its readers, writers and groups get an error. */
+    public CompletableFuture<Void> dropTable(TableDrop previewed) {
+        return once(ticket -> new DropTable(ticket, previewed.table(), previewed.identity()))
+                .thenAccept(done -> {});
     }
 
     /** Gives a table or feed the Kafka topic that it would have had if it had been made {@link #unaligned}. */

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table as a writer has looked it up. A restore or a forced recovery can lose it and give its id to another, so batches
+ * A table as a writer has looked it up. It can be dropped, and a restore or a forced recovery can lose it and give its id to another, so batches
  * carry its identity too. Any thread may read that and the table; the rest belongs to the loop.
  */
 final class Destination {
@@ -65,7 +65,7 @@ final class Destination {
         if (lost) {
             loss = new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "The table '%s' that this writer knew was lost in a restore or a forced recovery. Later writes look the name up again."
+                    "The table '%s' that this writer knew was dropped, or lost in a restore or a forced recovery. Later writes look the name up again."
                             .formatted(table.name()));
             onLost.accept(this);
         }

@@ -1,6 +1,7 @@
 package braid.access;
 
 import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
@@ -117,7 +118,10 @@ final class WriteAuthorizer {
         }
         Table table = catalog.table(tableId);
         if (table == null || !token.may(Level.SEE, table.name())) { // Nobody can count hidden tables by their ids.
-            return new BraidException(ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
+            return catalog.droppedTables().contains(tableId)
+                    ? DroppedTables.refusal()
+                    : new BraidException(
+                            ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
         }
         if (!token.may(Level.WRITE, table.name())) {
             return Rights.forbidden(token, Level.WRITE, table.name());

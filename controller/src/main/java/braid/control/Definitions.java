@@ -28,6 +28,7 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.recovery.Ids;
 import braid.reshape.Layouts;
+import braid.shard.DropNotes;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
@@ -66,6 +67,7 @@ final class Definitions {
     void start(Shards shards) {
         ids.start(shards);
         new TopicRules(context, catalog, editor).start();
+        new TableEditor(context, editor, this::remove).start();
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -94,8 +96,23 @@ final class Definitions {
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
         Feed.checkName(name);
-        CompletableFuture<?> prepared = catalog.feed(name) == null ? ids.prepare() : completedFuture(null);
-        return prepared.thenCompose(ready -> record(ticket, name, maker));
+        long drops = usedEras(name).drops();
+        CompletableFuture<?> prepared = catalog.feed(name) == null
+                ? CompletableFuture.allOf(ids.prepare(), announceDrops(name))
+                : completedFuture(null);
+        return prepared.thenCompose(ready -> record(ticket, name, draft -> {
+            if (usedEras(name).drops() != drops) {
+                throw new BraidException(ErrorCode.BUSY, "The name '" + name + "' is just being given up.", 10);
+            }
+            return maker.apply(draft);
+        }));
+    }
+
+    /** Once a name is used again, no shard may take a write for a dropped table that had it. */
+    private CompletableFuture<?> announceDrops(String name) {
+        return usedEras(name).drops() == 0 || catalog.droppedTables().ids().isEmpty()
+                ? completedFuture(null)
+                : DropNotes.tellAll(context.leaders(), catalog);
     }
 
     private CompletableFuture<Created> record(long ticket, String name, Function<Draft, Feed> maker) {
@@ -135,6 +152,7 @@ final class Definitions {
 
     private Feed newTable(Draft draft, CreateTable request) {
         Feed table = request.pinned() ? newPinnedTable(draft, request) : newHashedTable(draft, request);
+        TableEditor.setRetention(draft, table, request.retention());
         return withheldIfApart(TopicRules.declaring(table, request.partitioner()), request.unaligned());
     }
 
@@ -184,6 +202,7 @@ final class Definitions {
 
     private void checkRoomForPartitions(int added) {
         long partitions = added
+                + catalog.droppedTables().partitions()
                 + catalog.feeds().stream()
                         .filter(Feed::isTable)
                         .mapToLong(feed -> feed.tables().get(0).partitions())
@@ -191,7 +210,7 @@ final class Definitions {
         if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.shards()) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "The tables would have %d partitions in all, and %d shards hold %d. Take fewer, or a cluster with more shards."
+                    "The tables would have %d partitions in all, dropped ones included, and %d shards hold %d. Take fewer, or a cluster with more shards."
                             .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
         }
     }
@@ -265,13 +284,20 @@ final class Definitions {
     private void drop(Draft draft, int id) {
         Feed feed = catalog.feed(id);
         if (feed != null) {
-            require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
-            Schema.UsedEras used = usedEras(feed.name());
-            draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
-            draft.remove(Schema.FEED, id);
-            editor.orders().close(draft, RequestOrdering.feed(feed.name()));
-            feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
+            require(
+                    !feed.isTable(),
+                    "'%s' is a table. Its own feed lasts as long as it does. See 'braid table drop'.",
+                    feed.name());
+            remove(draft, feed);
         }
+    }
+
+    private void remove(Draft draft, Feed feed) {
+        Schema.UsedEras used = usedEras(feed.name());
+        draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used.count(), used.drops() + 1));
+        draft.remove(Schema.FEED, feed.id());
+        editor.orders().close(draft, RequestOrdering.feed(feed.name()));
+        feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(feed.id(), layout.version())));
     }
 
     private Schema.UsedEras usedEras(String name) {

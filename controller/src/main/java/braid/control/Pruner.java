@@ -19,9 +19,9 @@ import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.placement.PlacementPlanner;
 import braid.reshape.Pruning;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.LastChanges;
 import braid.shard.ShardProtocol.NoteEmptied;
@@ -71,7 +71,7 @@ final class Pruner {
 
     /** The pause is worked out anew each time, since the retention can change. */
     private CompletableFuture<?> roundIfDue() {
-        long pauseMillis = Math.min(catalog.retentionMillis() / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MILLIS);
+        long pauseMillis = Math.min(catalog.shortestRetentionMillis() / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MILLIS);
         if (context.loop().nowMicros() - lastRoundMicros < pauseMillis * 1000) {
             return completedFuture(null);
         }
@@ -89,14 +89,21 @@ final class Pruner {
                 .toList());
     }
 
+    /** The parts are found anew after the count, since it may have seen a shard's first trim. */
     private CompletableFuture<Void> prune(Feed feed) {
+        return partsOf(feed)
+                .thenCompose(before -> countEmptied(feed, before, countOld(feed, before)))
+                .thenCompose(count -> count == 0
+                        ? completedFuture(null)
+                        : partsOf(feed).thenCompose(after -> drop(feed, after, count)));
+    }
+
+    private CompletableFuture<List<Part>> partsOf(Feed feed) {
         List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout()).entrySet().stream()
                 .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
                         .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
                 .toList();
-        return Futures.all(parts)
-                .thenCompose(all -> countEmptied(feed, all, countOld(feed, all))
-                        .thenCompose(count -> count == 0 ? completedFuture(null) : drop(feed, all, count)));
+        return Futures.all(parts);
     }
 
     /**
@@ -127,14 +134,10 @@ final class Pruner {
 
     /** Closes the stamp first, or a shard with a slow clock could yet save a change below it. */
     private CompletableFuture<Boolean> keepsChangeThrough(Part part, long stamp) {
-        if (part.trimmed >= stamp) {
-            return completedFuture(false);
-        }
+
         return leaders.call(new Close(part.shard, stamp))
-                .thenCompose(closed -> leaders.call(new Count(part.shard, part.partitions, stamp)))
-                .thenCombine(
-                        leaders.call(new Count(part.shard, part.partitions, part.trimmed)),
-                        (all, gone) -> all.stamp() != stamp || all.changes() != gone.changes());
+                .thenCompose(closed -> leaders.call(new CountKept(part.shard, part.partitions, stamp)))
+                .thenApply(kept -> kept.stamp() != stamp || kept.changes() > 0);
     }
 
     private CompletableFuture<Void> drop(Feed feed, List<Part> parts, int count) {

@@ -1,9 +1,9 @@
 package braid.control;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.RetentionRules;
 import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.metadata.ControlProtocol.Report;
@@ -15,18 +15,17 @@ import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.model.PartitionSet;
-import braid.peer.Leaders;
+import braid.model.TableRetention;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.Arguments;
-import braid.retention.ReplicaAges;
+import braid.retention.RetentionProtocol.CountKept;
 import braid.shard.LostTables;
-import braid.shard.ShardDates;
-import braid.shard.ShardProtocol.Count;
-import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.Counted;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -78,17 +77,20 @@ final class SettingsEditor {
                     requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
                     requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
             // A cluster whose trims are paused keeps everything. Only the limits that the operator gives are vouched
-            // for.
-            boolean givesLimits =
-                    asked.retentionMillis() != null && (asked.retentionBytes() != null || !after.limitsSize());
+            // for, and no table's own is among them.
+            RetentionRules rules = catalog.rules();
+            boolean givesLimits = (rules == null || rules.areUniform())
+                    && asked.retentionMillis() != null
+                    && (asked.retentionBytes() != null || !after.limitsSize());
             ClusterSettings before = mayBePaused() && !givesLimits ? null : catalog.settings();
             boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
+            boolean endsAPause = before == null;
             long fullest = census.reports().stream()
                     .mapToLong(Report::historyBytes)
                     .max()
                     .orElse(0);
             return Futures.all(IntStream.range(0, sooner ? catalog.shards() : 0)
-                            .mapToObj(shard -> countOlderThan(after.retentionMillis(), shard))
+                            .mapToObj(shard -> countOld(after.retentionMillis(), endsAPause, shard))
                             .toList())
                     .thenApply(counts -> new SettingsChange(
                             before,
@@ -104,27 +106,23 @@ final class SettingsEditor {
     }
 
     /**
-     * Counts the files that a trim would drop, and the changes that are dated as old and will follow with their files. A shard that
+     * Counts what would pass retention. A table with a retention of its own counts only if trims have been paused. A shard that
      * is down goes uncounted, since it must not keep an operator from freeing the disks of the others.
      */
-    private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
-        long now = context.clock().millis();
-        return ShardDates.of(context, List.of(shard))
-                .thenApply(own -> ShardDates.least(own, dates -> dates.firstStampAt(Math.max(0, now - millis), now)))
-                .thenCombine(ReplicaAges.olderThan(millis, context, shard), Math::max)
-                .thenCompose(old -> countKeptThrough(old, shard))
-                .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
-    }
-
-    private CompletableFuture<Long> countKeptThrough(long stamp, int shard) {
-        Leaders leaders = context.leaders();
-        return leaders.call(new Earliest(shard, PartitionSet.ALL))
-                .thenCompose(trimmed -> trimmed.stamp() >= stamp
-                        ? completedFuture(0L)
-                        : leaders.call(new Count(shard, PartitionSet.ALL, stamp))
-                                .thenCombine(
-                                        leaders.call(new Count(shard, PartitionSet.ALL, trimmed.stamp())),
-                                        (old, gone) -> old.changes() - gone.changes()));
+    private CompletableFuture<OptionalLong> countOld(long clusterMillis, boolean endsAPause, int shard) {
+        RetentionRules rules = catalog.rules();
+        Map<TableRetention, PartitionSet> parts = rules == null
+                ? Map.of(TableRetention.DEFAULT, PartitionSet.ALL)
+                : rules.split(PartitionSet.ALL.without(rules.dropped().ids()));
+        return Futures.all(parts.entrySet().stream()
+                        .filter(part -> endsAPause || part.getKey().millis() == TableRetention.AS_THE_CLUSTER)
+                        .map(part -> TableLosses.olderThan(part.getKey().millisUnder(clusterMillis), context, shard)
+                                .thenCompose(old -> context.leaders().call(new CountKept(shard, part.getValue(), old))))
+                        .toList())
+                .handle((counts, down) -> down == null
+                        ? OptionalLong.of(
+                                counts.stream().mapToLong(Counted::changes).sum())
+                        : OptionalLong.empty());
     }
 
     private void change(Draft draft, ChangeSettings change) {

@@ -83,8 +83,9 @@ final class BatchedCounts {
 
     /** Then the shard must be asked, since its refusal is how an expired group is found. */
     private boolean mayBeTrimmed(Count count) {
-        Long kept = sighting.keptMillis(count.shard());
-        return kept == null || context.stampMillis() - Stamps.toMillis(count.stamp()) >= kept;
+        long kept = Math.min(
+                context.catalog().shortestRetentionMillis(), sighting.keptMillis(count.shard(), count.partitions()));
+        return !sighting.isLed(count.shard()) || context.stampMillis() - Stamps.toMillis(count.stamp()) >= kept;
     }
 
     private void remember(Count count, Counted counted) {

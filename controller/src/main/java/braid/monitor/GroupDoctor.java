@@ -47,6 +47,15 @@ final class GroupDoctor {
 
     static List<Finding> examine(GroupProgress progress, long nowMillis) {
         GroupDoctor doctor = new GroupDoctor(progress);
+        if (!doctor.streams(stream -> GroupProbe.isMarkedDropped(stream.status()))
+                .isEmpty()) {
+            doctor.add(
+                    WARNING,
+                    Ailment.TABLE_DROPPED,
+                    "Its table was dropped, so its workers get an error.",
+                    "Run 'braid group drop %s'. Its name can then be used again.".formatted(shellWord(doctor.name)));
+            return doctor.findings;
+        }
         doctor.examineLag();
         doctor.examineLeftTopics();
         doctor.examineHandOffs(nowMillis);
@@ -132,7 +141,8 @@ final class GroupDoctor {
                     Ailment.GROUP_NEAR_EXPIRY,
                     "Retention may remove changes that it has not processed "
                             + (left < 1000 ? "at any moment" : "in " + time(left)) + ". " + stateOf(expiring),
-                    remedyFor(expiring) + " To gain time, raise retention with 'braid cluster set'.");
+                    remedyFor(expiring)
+                            + " To gain time, raise retention with 'braid cluster set' or 'braid table set'.");
         } else if (!behind.isEmpty()) {
             add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
         }

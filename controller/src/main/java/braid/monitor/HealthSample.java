@@ -4,6 +4,9 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.link.Futures;
+import braid.model.PartitionSet;
+import braid.monitor.ProbeProtocol.Kept;
+import braid.monitor.ProbeProtocol.Led;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.peer.NodeContext;
@@ -26,13 +29,13 @@ final class HealthSample {
     final long tookMillis;
 
     private final Map<Integer, Integer> leaders;
-    private final Map<Integer, Long> keptMillis = new HashMap<>();
+    private final Map<Integer, Led> byShard = new HashMap<>();
 
     private HealthSample(List<Seen> nodes, long tookMillis) {
         this.nodes = nodes;
         this.tookMillis = tookMillis;
         this.leaders = leadersIn(nodes);
-        nodes.forEach(seen -> seen.led().forEach(led -> keptMillis.put(led.shard(), led.keptMillis())));
+        nodes.forEach(seen -> seen.led().forEach(led -> byShard.put(led.shard(), led)));
     }
 
     static CompletableFuture<HealthSample> take(NodeContext context, RemoteQueries remoteQueries) {
@@ -74,10 +77,19 @@ final class HealthSample {
         return leaders.get(shard);
     }
 
-    /** Returns the age at which a change may be trimmed from a shard, if it has a leader. */
-    @Nullable
-    Long keptMillis(int shard) {
-        return keptMillis.get(shard);
+    boolean isLed(int shard) {
+        return byShard.containsKey(shard);
+    }
+
+    /** Returns the least age at which a size has trimmed some tables in a shard, as far as its leader has said. */
+    long keptMillis(int shard, PartitionSet tables) {
+        Led led = byShard.get(shard);
+        return led == null
+                ? Long.MAX_VALUE
+                : led.tables().stream()
+                        .filter(kept -> tables.hasSomeOf(kept.table()))
+                        .mapToLong(Kept::millis)
+                        .reduce(led.keptMillis(), Math::min);
     }
 
     /** Returns whether a status was healthy, and nothing that was seen now says otherwise. */

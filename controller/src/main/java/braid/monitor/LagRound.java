@@ -2,6 +2,7 @@ package braid.monitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.RetentionRules;
 import braid.group.GroupProbe;
 import braid.group.GroupRouter;
 import braid.host.HeapShare;
@@ -10,6 +11,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.PartitionSet;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -19,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -128,13 +129,12 @@ final class LagRound {
 
     private long keptMillis(StreamOf which) {
         Feed feed = context.catalog().feed(which.feed);
-        long retention = context.catalog().retentionMillis();
-        return feed == null
-                ? retention
-                : probe.shardsOf(feed, which.stream).stream()
-                        .map(sighting::keptMillis)
-                        .filter(Objects::nonNull)
-                        .reduce(Math::min)
-                        .orElse(retention);
+        if (feed == null) {
+            return context.catalog().retentionMillis();
+        }
+        PartitionSet tables = feed.allPartitions();
+        return probe.shardsOf(feed, which.stream).stream()
+                .mapToLong(shard -> sighting.keptMillis(shard, tables))
+                .reduce(RetentionRules.shortestMillisOf(context.catalog(), feed), Math::min);
     }
 }

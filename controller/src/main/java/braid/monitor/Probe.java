@@ -2,14 +2,16 @@ package braid.monitor;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.RetentionRules;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
-import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.model.TableStamps;
+import braid.monitor.ProbeProtocol.Kept;
 import braid.monitor.ProbeProtocol.Led;
 import braid.monitor.ProbeProtocol.Outcome;
 import braid.monitor.ProbeProtocol.Seen;
@@ -28,9 +30,11 @@ import braid.shard.ShardProtocol.Count;
 import braid.shard.Shards;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,7 +186,7 @@ final class Probe {
     }
 
     private List<Led> describe(List<Shard> led) {
-        return led.stream().map(shard -> new Led(shard.id(), keptMillis(shard))).toList();
+        return led.stream().map(shard -> describe(shard)).toList();
     }
 
     /** Under heavy load memory holds less than the whole second, and the rate is that of the part that it holds. */
@@ -199,18 +203,27 @@ final class Probe {
     }
 
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
-    private long keptMillis(Shard shard) {
-        long trimmed = shard.logs().history().trimmedThrough();
-        Lapse byAge = shard.marks().lapse();
-        ClusterSettings settings = catalog.settings();
-        if (settings == null
-                || !settings.limitsSize()
-                || (byAge != null && trimmed <= byAge.through())
-                || trimmed <= LastSizeLimit.of(shard).trimmedBeforeRaise()) {
-            return catalog.retentionMillis();
+    private Led describe(Shard shard) {
+        RetentionRules rules = catalog.rules();
+        if (rules == null || !rules.limitAnySize()) {
+            return new Led(shard.id(), Long.MAX_VALUE, List.of());
         }
+        TableStamps trims = shard.logs().history().trims();
+        Lapse lapse = shard.marks().lapse();
+        TableStamps harmless = (lapse == null ? TableStamps.NONE : lapse.byTable())
+                .atLeast(LastSizeLimit.of(shard).trimmedBeforeRaise());
         Dates dates = catalog.dates();
-        return Math.min(catalog.retentionMillis(), dates.ageMillis(trimmed, nowIn(shard) - dates.leadMillis()));
+        LongUnaryOperator ageOf = stamp -> dates.ageMillis(stamp, nowIn(shard) - dates.leadMillis());
+        return new Led(
+                shard.id(),
+                rules.cluster().limitsSize() && trims.all() > harmless.all()
+                        ? ageOf.applyAsLong(trims.all())
+                        : Long.MAX_VALUE,
+                Arrays.stream(trims.beyond(harmless).tables())
+                        .filter(table ->
+                                rules.cluster().limitsSize() || rules.of(table).limitsSize())
+                        .mapToObj(table -> new Kept(table, ageOf.applyAsLong(trims.of(table))))
+                        .toList());
     }
 
     private long nowIn(Shard shard) {

@@ -50,8 +50,10 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             boolean waitingProducers)
             implements Message {}
 
-    /** A shard that the node leads, and the age at which a change may be trimmed from it. */
-    record Led(int shard, long keptMillis) {}
+    /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */
+    record Led(int shard, long keptMillis, List<Kept> tables) {}
+
+    record Kept(int table, long millis) {}
 
     /** The rates of one table's cells or one feed's streams, without those that are 0. */
     record Tally(int id, long busyPartitions, int[] keys, long[] rates) {}

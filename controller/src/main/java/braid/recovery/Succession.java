@@ -55,7 +55,8 @@ record Succession(List<Step> steps) {
                             : all.get(all.size() - 1).keptIn(shard),
                     catalog.epoch(),
                     catalog.version(),
-                    catalog.tables().keySet().stream().reduce(0, Math::max));
+                    catalog.tables().keySet().stream()
+                            .reduce(catalog.droppedTables().ids().tables().reduce(0, Math::max), Math::max));
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Start;
 import braid.config.NodeConfig;
@@ -17,6 +18,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Right;
 import braid.model.Right.Level;
+import braid.model.TableRetention;
 import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Stalled;
@@ -42,6 +44,8 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.TableProtocol.RetentionChange;
+import braid.protocol.TableProtocol.TableDrop;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -304,6 +308,8 @@ final class HiddenFeedsTest {
                         "NewProducer",
                         "GetStats",
                         "WhoAmI",
+                        // It needs a right for each table that it names, and this one names none.
+                        "ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
                         "ListFeeds",
@@ -421,5 +427,19 @@ final class HiddenFeedsTest {
     private boolean isForbidden(CompletableFuture<?> result) {
         return world.await(
                 result.handle((value, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.FORBIDDEN)));
+    }
+
+    @Test
+    void onlyAnAdminOfATableChangesItsRetentionOrDropsIt() {
+        Admin reader = readerOf("wages").admin();
+        RetentionChange change = world.await(admin.admin().previewRetention("wages", 1L, null));
+        TableDrop drop = world.await(admin.admin().previewDropTable("wages"));
+
+        assertThat(isForbidden(reader.previewRetention("wages", 1L, null))).isTrue();
+        assertThat(isForbidden(reader.changeRetention(change))).isTrue();
+        assertThat(isForbidden(reader.previewDropTable("wages"))).isTrue();
+        assertThat(isForbidden(reader.dropTable(drop))).isTrue();
+        assertThat(isForbidden(reader.retentionsOf(List.of("orders")))).isTrue();
+        assertThat(world.await(reader.retentionsOf(List.of("wages")))).containsExactly(TableRetention.DEFAULT);
     }
 }

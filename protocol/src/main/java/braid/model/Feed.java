@@ -463,4 +463,9 @@ public record Feed(
             from = to;
         }
     }
+
+    /** Returns all partitions of its tables, also those that its prefixes leave out. */
+    public PartitionSet allPartitions() {
+        return PartitionSet.ofTables(tables.stream().mapToInt(Table::id).toArray());
+    }
 }

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,13 @@ public record PartitionSet(long[] bounds) {
 
     public static PartitionSet range(long from, long to) {
         return from < to ? new PartitionSet(new long[] {from, to}) : NONE;
+    }
+
+    /** Returns all partitions of some tables. */
+    public static PartitionSet ofTables(int... tables) {
+        return union(Arrays.stream(tables)
+                .mapToObj(table -> range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0)))
+                .toList());
     }
 
     public static PartitionSet union(Collection<PartitionSet> sets) {
@@ -55,6 +64,43 @@ public record PartitionSet(long[] bounds) {
             size += kept[size] < kept[size + 1] ? 2 : 0;
         }
         return new PartitionSet(Arrays.copyOf(kept, size));
+    }
+
+    public PartitionSet without(PartitionSet others) {
+        return others.isEmpty() ? this : filter(others, false);
+    }
+
+    public PartitionSet intersection(PartitionSet others) {
+        return others.isEmpty() ? NONE : filter(others, true);
+    }
+
+    /** Keeps the partitions that are in another set, or those that are not. */
+    private PartitionSet filter(PartitionSet others, boolean inOthers) {
+        long[] cuts = LongStream.concat(Arrays.stream(bounds), Arrays.stream(others.bounds))
+                .sorted()
+                .toArray();
+        long[] kept = new long[cuts.length];
+        int size = 0;
+        for (long cut : cuts) {
+            boolean isInside = size % 2 == 1;
+            if (isInside != (contains(cut) && others.contains(cut) == inOthers)) {
+                kept[size++] = cut;
+            }
+        }
+        return new PartitionSet(Arrays.copyOf(kept, size));
+    }
+
+    /** Returns whether this set has any partition of a table. */
+    public boolean hasSomeOf(int table) {
+        return meets(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0) - 1);
+    }
+
+    /** Returns the ids of the tables that this set has partitions of, rising. */
+    public IntStream tables() {
+        return IntStream.range(0, bounds.length / 2)
+                .flatMap(range -> IntStream.rangeClosed(
+                        PartitionIds.table(bounds[2 * range]), PartitionIds.table(bounds[2 * range + 1] - 1)))
+                .distinct();
     }
 
     public boolean contains(long id) {

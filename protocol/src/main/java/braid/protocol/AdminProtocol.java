@@ -6,6 +6,7 @@ import braid.model.ClusterSettings;
 import braid.model.Earliest;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.TableRetention;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -40,10 +41,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             int streams,
             boolean pinned,
             Partitioner partitioner,
-            boolean unaligned)
+            boolean unaligned,
+            TableRetention retention)
             implements Request<Created> {
         public CreateTable(long ticket, String name, int partitions, String delimiter, int streams) {
-            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false);
+            this(ticket, name, partitions, delimiter, streams, false, Partitioner.AUTO, false, TableRetention.DEFAULT);
         }
     }
 

@@ -184,6 +184,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         DISK_HUNG,
         LOST_CHANGES,
         ROLLED_BACK,
-        GROUPS_IN_DOUBT
+        GROUPS_IN_DOUBT,
+        TABLE_DROPPED
     }
 }

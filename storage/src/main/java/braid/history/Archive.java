@@ -46,6 +46,7 @@ public final class Archive {
     private final Map<Integer, ReadLane> readLanes = new HashMap<>();
     private int waitingReads;
     private long editions;
+    private long bytesRewritten;
     private int lastSegmentWithDeletions;
 
     public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes, Supplier<Dates> dates) {
@@ -84,6 +85,11 @@ public final class Archive {
     /** Returns the bytes read from history files on behalf of readers. */
     public long bytesRead() {
         return bytesRead.sum();
+    }
+
+    /** Returns the bytes written in order to leave trimmed tables out of files. */
+    public long bytesRewritten() {
+        return bytesRewritten;
     }
 
     public long bytesStored() {
@@ -145,6 +151,11 @@ public final class Archive {
         return new WatchedWorker(host.loop(), host.worker(name));
     }
 
+    /** Returns the worker that rewrites ended files, so that this delays no seal. */
+    Worker rewriter() {
+        return writeLanes.computeIfAbsent(WRITERS, lane -> watched("history-rewrite"));
+    }
+
     /** Returns the worker that reads for other replicas and for the scrub, so that neither delays a reader. */
     Worker copier() {
         return host.worker("history-copy");
@@ -174,6 +185,10 @@ public final class Archive {
 
     void onLoansEnded(Loans loans) {
         lastSegmentWithDeletions = Math.max(lastSegmentWithDeletions, loans.last());
+    }
+
+    void onRewritten(long bytes) {
+        bytesRewritten += bytes;
     }
 
     void onDeleted(History history) {

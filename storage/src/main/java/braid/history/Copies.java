@@ -141,6 +141,7 @@ public final class Copies {
 
     private void onCopied(StoredFile file) {
         inventory.onWritten(file);
+        history.sizes().forget(file.start());
         history.onMoved();
     }
 

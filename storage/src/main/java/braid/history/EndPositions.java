@@ -66,6 +66,13 @@ public final class EndPositions {
         return encoded;
     }
 
+    /** Takes positions in stream order. */
+    static Bytes encode(List<Position> endPositions) {
+        Writer writer = new Writer(12 * endPositions.size());
+        endPositions.forEach(end -> writer.accept(end.stamp(), end.partition(), end.sequence()));
+        return writer.toBytes();
+    }
+
     static List<Position> decode(Bytes bytes, PartitionSet wanted) {
         List<Position> endPositions = new ArrayList<>();
         forEach(bytes, (stamp, partition, sequence) -> {

@@ -8,6 +8,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.TableStamps;
 import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,11 +38,14 @@ public final class History {
     private final Sealer sealer;
     private final Copies copies;
     private final Borrowing borrowing;
+    private final TableSizes sizes;
+    private final FileRewriter rewriter;
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
     private long windowsSealed;
     private long checkpointedThrough;
+    private TableStamps checkpointedTrims = TableStamps.NONE;
     private long foreseenTrim;
     private long edition;
     private @Nullable HistoryView historyView;
@@ -60,6 +64,8 @@ public final class History {
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
         this.copies = new Copies(archive, shard, this, inventory, writer);
         this.borrowing = new Borrowing(archive, shard, this, inventory, sealer, writer);
+        this.sizes = new TableSizes(archive, shard, this, inventory);
+        this.rewriter = new FileRewriter(archive, shard, this, inventory, writer);
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
         CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
@@ -89,6 +95,7 @@ public final class History {
         if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
             latest = latest.withFileEnded();
         }
+        sizes.onSealed(pieces, latest.openWindows() == 0);
         CompletableFuture<Manifest> done = new CompletableFuture<>();
         List<Logged> logged = pieces.stream()
                 .map(piece ->
@@ -115,9 +122,9 @@ public final class History {
         return archive.areReadsHung();
     }
 
-    /** Hides the ended files that lie wholly at or below a stamp. They are deleted once that is checkpointed. */
-    public void trim(long throughStamp) {
-        latest = latest.withTrim(throughStamp);
+    /** Hides what each table has in the ended files up to its stamp. It leaves the disk once that is checkpointed. */
+    public void trim(TableStamps through) {
+        latest = latest.withTrim(through);
         historyView = null;
     }
 
@@ -127,7 +134,12 @@ public final class History {
         historyView = null;
     }
 
-    /** Returns the stamp at or below which ended files are hidden from readers. */
+    /** Returns for each table the stamp at or below which its changes are hidden from readers. */
+    public TableStamps trims() {
+        return latest.trims().atLeast(foreseenTrim).atMost(durable.openStart());
+    }
+
+    /** Returns the stamp at or below which ended files are hidden from readers. Single tables may be {@linkplain #trims trimmed further}. */
     public long trimmedThrough() {
         return Math.min(Math.max(latest.trimmedThrough(), foreseenTrim), durable.openStart());
     }
@@ -137,7 +149,12 @@ public final class History {
         return checkpointedThrough;
     }
 
+    TableStamps checkpointedTrims() {
+        return checkpointedTrims;
+    }
+
     public void onCheckpointed(Manifest manifest) {
+        checkpointedTrims = checkpointedTrims.max(manifest.trims());
         checkpointedThrough = Math.max(checkpointedThrough, manifest.through());
         inventory.deleteTrimmed(manifest.trimmedThrough(), manifest.openStart());
     }
@@ -158,6 +175,13 @@ public final class History {
     /** Returns whether the file with a start is known to be trimmed, though it may still be on the disk. */
     public boolean isTrimmed(long start) {
         return start < Math.max(latest.trimmedThrough(), foreseenTrim);
+    }
+
+    /** Returns whether one file is known to end at a stamp, and so the next to start there. */
+    public boolean isBetweenFiles(long stamp) {
+        return stamp == latest.openStart()
+                || stamp == durable.openStart()
+                || (stamp < latest.openStart() && inventory.has(stamp));
     }
 
     public boolean hasEndedFiles() {
@@ -184,12 +208,12 @@ public final class History {
     }
 
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
-        return trimmedThrough() == 0
+        return trims().highestIn(partitions) == 0
                 ? CompletableFuture.completedFuture(0L)
                 : ask((reader, historyView) -> reader.earliest(historyView, partitions));
     }
 
-    /** Has a worker go through the last trimmed change of each of some partitions, in stream order. */
+    /** Has a worker go through each of some partitions' last change up to the furthest trim of their tables, in stream order. */
     public <T> CompletableFuture<T> withLastTrimmed(PartitionSet partitions, Function<List<Position>, T> use) {
         return ask((reader, historyView) -> use.apply(reader.lastTrimmed(historyView, partitions)));
     }
@@ -235,6 +259,14 @@ public final class History {
         return borrowing;
     }
 
+    public TableSizes sizes() {
+        return sizes;
+    }
+
+    public FileRewriter rewriter() {
+        return rewriter;
+    }
+
     public Copies copies() {
         return copies;
     }
@@ -270,6 +302,8 @@ public final class History {
         durable = manifest;
         foreseenTrim = 0;
         checkpointedThrough = 0;
+        checkpointedTrims = TableStamps.NONE;
+        sizes.forgetAll();
         onMoved();
         sealer.abandon();
         onCheckpointed(manifest);
@@ -281,6 +315,14 @@ public final class History {
         sealer.abandon();
         inventory.deleteAll();
         archive.onDeleted(this);
+    }
+
+    boolean isCheckedAtStart() {
+        return checkedAtStart;
+    }
+
+    boolean isDamaged(StoredFile file) {
+        return !damage.subSet(file.start(), file.end()).isEmpty();
     }
 
     boolean isDeleted() {
@@ -324,8 +366,17 @@ public final class History {
             }
             HistoryView used = historyView();
             return job.apply(used).exceptionallyCompose(error -> {
+                if (Futures.cause(error) instanceof RemovedException removed) {
+                    if (!used.trims().equals(trims())) {
+                        return guarded(job);
+                    }
+                    sizes.onLackOfTrim();
+                    return CompletableFuture.failedFuture(removed.refusal(shard));
+                }
                 if (!(Futures.cause(error) instanceof DamageException found)) {
                     return CompletableFuture.failedFuture(error);
+                } else if (!rewriter.replacing().isDone()) {
+                    return rewriter.replacing().thenCompose(replaced -> guarded(job));
                 } else if (deleted || used.edition() != edition || used.trimmedThrough() != trimmedThrough()) {
                     return guarded(job); // The file may have gone for a good reason.
                 }
@@ -351,7 +402,7 @@ public final class History {
     HistoryView historyView() {
         if (historyView == null) {
             long[] starts = inventory.starts(trimmedThrough(), durable.openStart());
-            historyView = new HistoryView(shard, edition, starts, trimmedThrough(), durable);
+            historyView = new HistoryView(shard, edition, starts, trims(), durable);
         }
         return historyView;
     }
@@ -371,7 +422,10 @@ public final class History {
                 .surveyed()
                 .thenCompose(surveyed -> borrowing.findLost())
                 .thenAccept(lost -> lost.forEach(this::addDamage))
-                .thenCompose(noted -> archive.writer(shard).submit(() -> writer.repairsBegun(trimmedThrough)))
+                .thenCompose(noted -> archive.writer(shard).submit(() -> {
+                    rewriter.deleteDraft();
+                    return writer.repairsBegun(trimmedThrough);
+                }))
                 .thenAccept(starts -> starts.forEach(
                         start -> addDamage(new DamageException(start, "it was not mended before the node stopped"))));
         Futures.whenDone(archive.loop(), checked, noted -> checkedAtStart = true, archive.loop()::fail);

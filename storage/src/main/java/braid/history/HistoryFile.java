@@ -2,6 +2,9 @@ package braid.history;
 
 import braid.host.Disk;
 import braid.journal.KeptSegments;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -37,6 +40,9 @@ final class HistoryFile implements Closeable {
 
     private static final int VERSION = 1;
 
+    /** About what a partition takes of a directory. */
+    private static final long DIRECTORY_ENTRY_BYTES = 10;
+
     private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
     private static final int PREAMBLE_BYTES = MAGIC.length() + 2;
     private static final int FIRST_TRAILER_BYTES = ChecksummedFrames.OVERHEAD + 3 * Long.BYTES;
@@ -47,7 +53,33 @@ final class HistoryFile implements Closeable {
         T apply(HistoryFile file) throws IOException;
     }
 
-    record Header(int shard, long start, Bytes endPositions) {}
+    /** What a file begins with; {@code removedBounds} are those of the tables whose end positions a rewrite has left out. */
+    record Header(int shard, long start, Bytes endPositions, long[] removedBounds) {
+        Header(int shard, long start, Bytes endPositions) {
+            this(shard, start, endPositions, new long[0]);
+        }
+
+        PartitionSet removed() {
+            return new PartitionSet(removedBounds);
+        }
+
+        Header without(PartitionSet tables) {
+            int[] leaving = EndPositions.decode(endPositions, tables).stream()
+                    .mapToInt(end -> PartitionIds.table(end.partition()))
+                    .distinct()
+                    .toArray();
+            List<Position> staying = EndPositions.decode(endPositions, PartitionSet.ALL.without(tables));
+            return new Header(
+                    shard,
+                    start,
+                    EndPositions.encode(staying),
+                    PartitionSet.union(List.of(removed(), PartitionSet.ofTables(leaving)))
+                            .bounds());
+        }
+    }
+
+    /** A header that lacks nothing is stored so, and has the same length whichever release wrote it. */
+    private record FullHeader(int shard, long start, Bytes endPositions) {}
 
     record Contents(List<Extent> windows, Summary summary) {}
 
@@ -56,13 +88,15 @@ final class HistoryFile implements Closeable {
     private final Disk disk;
     private final int shard;
     private final long start;
+    private final @Nullable String otherName;
     private final LongConsumer onRead;
     private Disk.@Nullable File file;
     private long size;
     private Disk.@Nullable File segment;
     private int segmentId;
 
-    private HistoryFile(Disk disk, int shard, long start, LongConsumer onRead) {
+    private HistoryFile(Disk disk, int shard, long start, @Nullable String otherName, LongConsumer onRead) {
+        this.otherName = otherName;
         this.disk = disk;
         this.shard = shard;
         this.start = start;
@@ -71,10 +105,19 @@ final class HistoryFile implements Closeable {
 
     /** Reads from a file. Whatever goes wrong with that is thrown as a {@link DamageException}. */
     static <T> T use(Disk disk, int shard, long start, LongConsumer onRead, Use<T> use) {
-        try (HistoryFile file = new HistoryFile(disk, shard, start, onRead)) {
+        return apply(new HistoryFile(disk, shard, start, null, onRead), use);
+    }
+
+    /** Reads from a file that does not have its own name yet. */
+    static <T> T useUnder(String name, Disk disk, int shard, long start, Use<T> use) {
+        return apply(new HistoryFile(disk, shard, start, name, bytes -> {}), use);
+    }
+
+    private static <T> T apply(HistoryFile file, Use<T> use) {
+        try (file) {
             return use.apply(file);
         } catch (IOException | MalformedException e) {
-            throw new DamageException(start, name(shard, start), e);
+            throw new DamageException(file.start, name(file.shard, file.start), e);
         }
     }
 
@@ -103,7 +146,12 @@ final class HistoryFile implements Closeable {
         ByteWriter out = new ByteWriter();
         out.writeRaw(MAGIC);
         out.writeFixed(VERSION, 2);
-        ChecksummedFrames.write(out, Records.encode(Header.class, header));
+        ChecksummedFrames.write(
+                out,
+                header.removed().isEmpty()
+                        ? Records.encode(
+                                FullHeader.class, new FullHeader(header.shard, header.start, header.endPositions))
+                        : Records.encode(Header.class, header));
         return out.view();
     }
 
@@ -167,12 +215,24 @@ final class HistoryFile implements Closeable {
     Contents contents(int count) throws IOException {
         List<Extent> windows = new ArrayList<>();
         TreeMap<Long, Long> masks = new TreeMap<>();
+        TreeMap<Integer, Long> bytesByTable = new TreeMap<>();
+        List<PartitionSet> removed = new ArrayList<>();
         follow(wholeHeader().length(), count, windows, (directory, index) -> {
             for (WindowDirectory.Entry entry : directory.entries()) {
                 masks.merge(entry.partition(), 1L << index, (a, b) -> a | b);
             }
+            for (WindowDirectory.Block block : directory.blocks()) {
+                bytesByTable.merge(
+                        block.table(),
+                        block.totalBytes()
+                                + DIRECTORY_ENTRY_BYTES * block.entries().size(),
+                        Long::sum);
+            }
+            removed.add(directory.removed());
         });
-        return new Contents(windows, Summary.of(shard, start, windows, masks));
+        return new Contents(
+                windows,
+                Summary.of(shard, start, windows, masks).withTables(bytesByTable, PartitionSet.union(removed)));
     }
 
     /** Finds as many of the first windows as come before any damage. */
@@ -289,7 +349,7 @@ final class HistoryFile implements Closeable {
 
     private Disk.File open() throws IOException {
         if (file == null) {
-            file = disk.open(name(shard, start));
+            file = disk.open(otherName == null ? name(shard, start) : otherName);
             size = file.size();
         }
         return file;

@@ -7,6 +7,7 @@ import braid.model.Position;
 import braid.model.RunIndex;
 import braid.model.SearchTime;
 import braid.model.Stamps;
+import braid.model.TableStamps;
 import braid.readiness.RunCollector;
 import braid.readiness.Tally;
 import braid.readiness.Visits;
@@ -39,13 +40,16 @@ final class HistoryReader {
     /** The stamp of the change that was looked for, or one up to which there is none. */
     record Search(long stamp, boolean found) {}
 
+    /** Where the logs ended at the start of a file, but for the tables that a rewrite has left out. */
+    private record Ends(EndIndex index, PartitionSet removed) {}
+
     private record ReaderKey(WindowKey window, PartitionSet partitions) {}
 
     private final Disk disk;
     private final Visits visits;
     private final LongAdder bytesRead;
     private final Cache<FileKey, Summary> summaries;
-    private final Cache<FileKey, EndIndex> headers;
+    private final Cache<FileKey, Ends> headers;
     private final Cache<RouteKey, Route> routes = new Cache<>(() -> INDEX_CACHE_BYTES);
     private final Cache<WindowKey, Window> windows = new Cache<>(() -> INDEX_CACHE_BYTES);
     private final Cache<ReaderKey, ReadAhead> readAheads;
@@ -73,12 +77,19 @@ final class HistoryReader {
 
     /** Returns the stamp of these partitions' last trimmed change, or 0. */
     long earliest(HistoryView historyView, PartitionSet partitions) {
-        return endsAt(historyView, historyView.firstStart()).last(partitions).stamp();
+        return historyView.trims().split(partitions).entrySet().stream()
+                .mapToLong(part ->
+                        lastAtTrim(historyView, part.getKey(), part.getValue()).stamp())
+                .max()
+                .orElse(Stamps.NONE);
     }
 
-    /** Returns the last trimmed change of each of these partitions, in stream order. */
+    /** Returns each of these partitions' last change up to the furthest trim of any of their tables, in stream order. */
     List<Position> lastTrimmed(HistoryView historyView, PartitionSet partitions) {
-        return EndPositions.decode(storedEndsAt(historyView, historyView.firstStart()), partitions);
+        long start = historyView.startAfterTrim(historyView.trims().highestIn(partitions));
+        HistoryFile.Header header = headerAt(historyView, start);
+        RemovedException.check(header.removed(), partitions, TableStamps.NONE, start);
+        return EndPositions.decode(header.endPositions(), partitions);
     }
 
     /** Passes on some partitions' changes between two stamps in the next window that has any. Returns how far it has come. */
@@ -95,8 +106,10 @@ final class HistoryReader {
         }
         index += Long.numberOfTrailingZeros(route.ready >>> index);
         Window window = window(historyView, summary, index);
-        Selection selection =
-                use(historyView, summary.start(), file -> window.read(file, partitions, at, new Visits()));
+        Selection selection = use(
+                historyView,
+                summary.start(),
+                file -> window.read(file, partitions, at, historyView.trims(), new Visits()));
         for (Piece piece : selection.pieces()) {
             if (piece.stamp() <= through) {
                 use.accept(piece.select(selection::isNews));
@@ -108,11 +121,24 @@ final class HistoryReader {
     /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
     long[] countThrough(HistoryView historyView, PartitionSet partitions, long stamp, long[] cuts) {
         Position at = skipTrimmed(historyView, partitions, Position.endOf(stamp));
-        long start = historyView.startBefore(at.stamp());
         Tally tally = new Tally(cuts);
-        endsAt(historyView, start).count(partitions, tally);
+        // A table that is trimmed further has had no change from here to there.
+        historyView
+                .trims()
+                .split(partitions)
+                .forEach((trim, part) -> count(
+                        historyView,
+                        part,
+                        trim > Math.max(at.stamp(), historyView.trimmedThrough()) ? Position.endOf(trim) : at,
+                        tally));
+        return tally.sums();
+    }
+
+    private void count(HistoryView historyView, PartitionSet partitions, Position at, Tally tally) {
+        long start = historyView.startBefore(at.stamp());
+        endsAt(historyView, start, partitions).count(partitions, tally);
         if (at.stamp() == start) {
-            return tally.sums();
+            return;
         }
         Route route = routeAfter(historyView, partitions, at.stamp() - 1);
         Summary summary = route.windows;
@@ -124,7 +150,10 @@ final class HistoryReader {
                         .entriesOf(partitions, visits)
                         .forEach(entry -> tally.add(entry.partition(), entry.changes()));
                 if (index == last) {
-                    for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))
+                    for (Piece later : use(
+                                    historyView,
+                                    start,
+                                    file -> window.read(file, partitions, at, historyView.trims(), visits))
                             .pieces()) {
                         for (RunIndex run = later.runIndex(); run.next(); ) {
                             tally.add(run.partition(), partitions.contains(run.partition()) ? -run.count() : 0);
@@ -133,7 +162,6 @@ final class HistoryReader {
                 }
             }
         }
-        return tally.sums();
     }
 
     /** Looks for a change whose time is at or after this one, as far as the end of a file or of a window that may have one. */
@@ -150,7 +178,8 @@ final class HistoryReader {
                 return use(
                                 historyView,
                                 summary.start(),
-                                file -> window.read(file, partitions, Position.endOf(after), visits))
+                                file -> window.read(
+                                        file, partitions, Position.endOf(after), historyView.trims(), visits))
                         .pieces()
                         .stream()
                         .filter(piece -> piece.reaches(partitions, moment))
@@ -177,7 +206,10 @@ final class HistoryReader {
         ReadAhead ahead = readAheads.get(key);
         if (ahead == null || !ahead.covers(at)) {
             Window window = window(historyView, summary, index);
-            Selection selection = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
+            Selection selection = use(
+                    historyView,
+                    summary.start(),
+                    file -> window.read(file, partitions, at, historyView.trims(), visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
             ahead = ReadAhead.of(selection, at, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
@@ -192,39 +224,53 @@ final class HistoryReader {
     }
 
     /**
-     * Moves a position past the trimmed files, or refuses if they had a change after it. The first retained file's
-     * header is the last trimmed position of every partition, so the answer is exact.
+     * Moves a position past the trimmed files, or refuses if they had a change after it. The header of the file
+     * at which a table is trimmed has the last trimmed position of each of its partitions, so the answer is exact.
      */
     private Position skipTrimmed(HistoryView historyView, PartitionSet partitions, Position after) {
-        if (after.completeStamp() >= historyView.trimmedThrough()
-                || after.completeStamp() >= historyView.firstStart()) {
+        long stamp = after.completeStamp();
+        if (stamp >= historyView.trims().highest()) {
             return after;
         }
-        Position last = endsAt(historyView, historyView.firstStart()).last(partitions);
-        if (last.stamp() != Stamps.NONE && after.isBefore(last)) {
-            throw new TrimmedException(after, last);
-        }
-        return Position.endOf(historyView.firstStart());
+        historyView.trims().split(partitions).tailMap(stamp, false).forEach((trim, part) -> {
+            Position last =
+                    stamp >= historyView.startAfterTrim(trim) ? Position.START : lastAtTrim(historyView, trim, part);
+            if (last.stamp() != Stamps.NONE && after.isBefore(last)) {
+                throw new TrimmedException(after, last);
+            }
+        });
+        return stamp >= historyView.trimmedThrough() || stamp >= historyView.firstStart()
+                ? after
+                : Position.endOf(historyView.firstStart());
+    }
+
+    private Position lastAtTrim(HistoryView historyView, long trim, PartitionSet partitions) {
+        return endsAt(historyView, historyView.startAfterTrim(trim), partitions).last(partitions);
     }
 
     /** Returns where the logs ended at the start of a file, which no later window changes. */
-    private EndIndex endsAt(HistoryView historyView, long start) {
+    private EndIndex endsAt(HistoryView historyView, long start, PartitionSet wanted) {
         FileKey key = new FileKey(historyView.edition(), start, 0);
-        EndIndex ends = headers.get(key);
+        Ends ends = headers.get(key);
         if (ends == null) {
-            ends = new EndIndex(storedEndsAt(historyView, start), visits);
-            headers.put(key, ends, ends.bytes());
+            HistoryFile.Header header = headerAt(historyView, start);
+            ends = new Ends(new EndIndex(header.endPositions(), visits), header.removed());
+            headers.put(key, ends, ends.index.bytes());
         }
-        return ends;
+        RemovedException.check(ends.removed, wanted, TableStamps.NONE, start);
+        return ends.index;
     }
 
-    private Bytes storedEndsAt(HistoryView historyView, long start) {
+    private HistoryFile.Header headerAt(HistoryView historyView, long start) {
         if (start == Stamps.NONE) {
-            return Bytes.EMPTY;
+            return new HistoryFile.Header(historyView.shard(), start, Bytes.EMPTY);
         }
         return historyView.openWindows(start) == 0
-                ? historyView.manifest().endPositions().encode()
-                : use(historyView, start, file -> file.header().endPositions());
+                ? new HistoryFile.Header(
+                        historyView.shard(),
+                        start,
+                        historyView.manifest().endPositions().encode())
+                : use(historyView, start, HistoryFile::header);
     }
 
     /** Returns the way through the file that holds what follows a stamp. */
@@ -239,6 +285,7 @@ final class HistoryReader {
             routes.put(key, route, route.windows.bytes());
         }
         historyView.checkChain(route.windows, stamp);
+        RemovedException.check(route.windows.removed(), partitions, historyView.trims(), start);
         return route;
     }
 

@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.model.TableStamps;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -9,12 +10,21 @@ import java.util.Arrays;
  *
  * @param edition changes whenever bytes that were in an earlier history view may have moved; no two shards share one
  * @param starts of the retained files, rising; the last is the open file's
- * @param trimmedThrough lies in the first retained file, unless that one is missing
+ * @param trims the stamp for all tables lies in the first retained file, unless that one is missing
  */
-record HistoryView(int shard, long edition, long[] starts, long trimmedThrough, Manifest manifest) {
+record HistoryView(int shard, long edition, long[] starts, TableStamps trims, Manifest manifest) {
+    long trimmedThrough() {
+        return trims.all();
+    }
+
     /** Returns the start of the first retained file, up to which everything has been trimmed. */
     long firstStart() {
-        return startBefore(trimmedThrough);
+        return startBefore(trimmedThrough());
+    }
+
+    /** Returns the start of the first file that a table with this trim has changes in. */
+    long startAfterTrim(long trim) {
+        return trim > trimmedThrough() ? trim : firstStart();
     }
 
     /** Returns the start of the file that should hold what follows a retained stamp. */

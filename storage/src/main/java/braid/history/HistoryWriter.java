@@ -220,6 +220,20 @@ final class HistoryWriter {
         sync(start, false);
     }
 
+    /** Puts a durable file of another name in the place of an ended one, and describes it. */
+    StoredFile replace(long start, String by) {
+        try {
+            disk.rename(by, HistoryFile.name(shard, start));
+            disk.syncFolder();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Could not replace " + HistoryFile.name(shard, start), e);
+        }
+        if (next.start == start) {
+            next = Place.NOWHERE;
+        }
+        return describe(start);
+    }
+
     void delete(List<Long> starts) throws IOException {
         for (long start : starts) {
             disk.delete(HistoryFile.name(shard, start));

@@ -78,6 +78,19 @@ final class Inventory {
         }
     }
 
+    /** Notes a file that was rewritten, and needs no kept segment any more. */
+    void onReplaced(StoredFile file) {
+        StoredFile before = files.remove(file.start());
+        if (before != null) {
+            onDeleted(before);
+            put(file);
+        }
+    }
+
+    boolean has(long start) {
+        return files.containsKey(start);
+    }
+
     void onLoansFound(long start, Loans loans) {
         StoredFile file = files.get(start);
         if (file != null) {

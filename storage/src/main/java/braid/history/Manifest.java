@@ -5,9 +5,11 @@ import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.TableStamps;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's history as of one seal, as its checkpoint records it. It depends on the log alone, so it is the same on
@@ -20,7 +22,8 @@ import java.util.List;
  * @param openStart the start of the open file, which takes the next window
  * @param openWindows the number of windows in the open file; while there are none, it need not exist
  * @param openFirstStamp the stamp of the first change in the open file, or 0
- * @param trimmedThrough ended files that lie wholly at or below this stamp are gone
+ * @param trims ended files that lie wholly at or below the stamp for all tables are gone. A table's own stamp is the end of
+ *     a file, and its changes up to there are gone
  * @param endPositions where each partition's log ends. With these here, no damaged file can keep a shard from starting
  */
 public record Manifest(
@@ -29,7 +32,7 @@ public record Manifest(
         long openStart,
         int openWindows,
         long openFirstStamp,
-        long trimmedThrough,
+        TableStamps trims,
         EndPositions endPositions) {
     /** The same fields, as a checkpoint has them. */
     private record Stored(
@@ -39,20 +42,25 @@ public record Manifest(
             int openWindows,
             long openFirstStamp,
             long trimmedThrough,
-            Bytes endPositions) {}
+            Bytes endPositions,
+            @Nullable TableStamps tableTrims) {}
 
     /** Version 1 had only blocks of runs, all LZ4. Its files stay as they are, and the open one goes on with later windows. */
     private static final int VERSION = 2;
 
-    public static final Manifest EMPTY = new Manifest(VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
+    /** Is stored while some table is trimmed further than others, which a release that reads version 2 would not notice. */
+    private static final int VERSION_WITH_TABLE_TRIMS = 3;
+
+    public static final Manifest EMPTY =
+            new Manifest(VERSION, 0, 0, 0, 0, TableStamps.NONE, new EndPositions(Bytes.EMPTY));
 
     public static Manifest decode(Bytes state) {
         Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
-        if (stored.version < 1 || stored.version > VERSION) {
+        if (stored.version < 1 || stored.version > VERSION_WITH_TABLE_TRIMS) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "This history has format %d, but this release of Braid reads up to format %d. Run the release that wrote it."
-                            .formatted(stored.version, VERSION));
+                            .formatted(stored.version, VERSION_WITH_TABLE_TRIMS));
         }
         return new Manifest(
                 VERSION,
@@ -60,7 +68,7 @@ public record Manifest(
                 stored.openStart,
                 stored.openWindows,
                 stored.openFirstStamp,
-                stored.trimmedThrough,
+                TableStamps.stored(stored.trimmedThrough, stored.tableTrims),
                 new EndPositions(stored.endPositions));
     }
 
@@ -69,13 +77,19 @@ public record Manifest(
         return Records.encode(
                 Stored.class,
                 new Stored(
-                        version,
+                        trims.isUniform() ? version : VERSION_WITH_TABLE_TRIMS,
                         through,
                         openStart,
                         openWindows,
                         openFirstStamp,
-                        trimmedThrough,
-                        endPositions.encode()));
+                        trims.all(),
+                        endPositions.encode(),
+                        trims.unlessUniform()));
+    }
+
+    /** Returns the stamp up to which all tables are trimmed. */
+    public long trimmedThrough() {
+        return trims.all();
     }
 
     public List<Position> lastPositions() {
@@ -86,16 +100,16 @@ public record Manifest(
         long last = pieces.get(pieces.size() - 1).stamp();
         long first = openWindows == 0 ? pieces.get(0).stamp() : openFirstStamp;
         return new Manifest(
-                version, last, openStart, openWindows + 1, first, trimmedThrough, endPositions.with(newEndPositions));
+                version, last, openStart, openWindows + 1, first, trims, endPositions.with(newEndPositions));
     }
 
     Manifest withFileEnded() {
-        return new Manifest(version, through, through, 0, 0, trimmedThrough, endPositions);
+        return new Manifest(version, through, through, 0, 0, trims, endPositions);
     }
 
     /** Never reaches into the open file, or that file would vanish on ending, with no log entry to say so. */
-    Manifest withTrim(long stamp) {
-        long trimmed = Math.max(trimmedThrough, Math.min(stamp, openStart));
+    Manifest withTrim(TableStamps further) {
+        TableStamps trimmed = trims.max(further.atMost(openStart));
         return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, endPositions);
     }
 }

@@ -13,8 +13,20 @@ import java.util.SortedMap;
  * @param ends the stamp of each window's last change
  * @param offsets where each window starts
  * @param masks for each of the {@code partitions}, a bit for each window
+ * @param tables the ids of those that have blocks in the file, rising. Releases up to 0.6.1 listed none
+ * @param tableBytes about how much of the file each of them takes
+ * @param removedBounds those of {@link #removed}
  */
-record Summary(int shard, long start, long[] ends, long[] offsets, long[] partitions, long[] masks) {
+record Summary(
+        int shard,
+        long start,
+        long[] ends,
+        long[] offsets,
+        long[] partitions,
+        long[] masks,
+        int[] tables,
+        long[] tableBytes,
+        long[] removedBounds) {
     static final int MAX_WINDOWS = Long.SIZE;
 
     static Summary of(int shard, long start, List<Extent> windows, SortedMap<Long, Long> masks) {
@@ -24,16 +36,42 @@ record Summary(int shard, long start, long[] ends, long[] offsets, long[] partit
                 windows.stream().mapToLong(Extent::through).toArray(),
                 windows.stream().mapToLong(Extent::offset).toArray(),
                 masks.keySet().stream().mapToLong(id -> id).toArray(),
-                masks.values().stream().mapToLong(mask -> mask).toArray());
+                masks.values().stream().mapToLong(mask -> mask).toArray(),
+                new int[0],
+                new long[0],
+                new long[0]);
+    }
+
+    Summary withTables(SortedMap<Integer, Long> bytesByTable, PartitionSet removed) {
+        return new Summary(
+                shard,
+                start,
+                ends,
+                offsets,
+                partitions,
+                masks,
+                bytesByTable.keySet().stream().mapToInt(id -> id).toArray(),
+                bytesByTable.values().stream().mapToLong(bytes -> bytes).toArray(),
+                removed.bounds());
+    }
+
+    /** Returns the tables whose changes a rewrite has left out. */
+    PartitionSet removed() {
+        return new PartitionSet(removedBounds);
+    }
+
+    boolean listsTables() {
+        return tables.length > 0 || partitions.length == 0;
     }
 
     Summary withoutPartitions() {
-        return new Summary(shard, start, ends, offsets, new long[0], new long[0]);
+        return new Summary(
+                shard, start, ends, offsets, new long[0], new long[0], new int[0], new long[0], removedBounds);
     }
 
     /** Returns roughly the memory that it takes. */
     long bytes() {
-        return 200 + 2L * Long.BYTES * (ends.length + partitions.length);
+        return 200 + 2L * Long.BYTES * (ends.length + partitions.length + tables.length + removedBounds.length);
     }
 
     /** Returns the stamp of the last change before a window. */

@@ -4,6 +4,7 @@ import braid.history.WindowDirectory.Block;
 import braid.journal.RecordAddress;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.TableStamps;
 import braid.readiness.Visits;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -21,7 +22,9 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
      * Returns the pieces that have runs of some partitions after a position, and which of their runs those are.
      * Loads only blocks that the directory says have some. A window without any of the partitions, or a block without news, counts as wasted.
      */
-    Selection read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
+    Selection read(HistoryFile file, PartitionSet partitions, Position after, TableStamps trims, Visits visits)
+            throws IOException {
+        RemovedException.check(directory.removed(), partitions, trims, directory.after());
         if (directory.entriesOf(partitions, visits).findAny().isEmpty()) {
             visits.countExamined(0, directory.entries().size());
         }
@@ -51,12 +54,17 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
 
     /** Returns the window as it is stored, with no holes, having checked all of it. */
     Bytes readWhole(HistoryFile file) throws IOException {
-        return readWhole(file, false);
+        return readWhole(file, false, PartitionSet.NONE);
     }
 
     /** Does the same for another replica, to which this one's journal means nothing. */
     Bytes readForCopy(HistoryFile file) throws IOException {
-        return readWhole(file, directory.loans().last() > 0);
+        return readWhole(file, directory.loans().last() > 0, PartitionSet.NONE);
+    }
+
+    /** Returns the window without some tables, and with no holes. Their blocks are not read. */
+    Bytes readWithout(HistoryFile file, PartitionSet tables) throws IOException {
+        return readWhole(file, true, tables);
     }
 
     /** Returns what fills the holes whose bodies are in one kept segment, to be written at the window's offset. */
@@ -83,11 +91,17 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
         return filling;
     }
 
-    private Bytes readWhole(HistoryFile file, boolean dropAddresses) throws IOException {
+    private Bytes readWhole(HistoryFile file, boolean dropAddresses, PartitionSet leftOut) throws IOException {
+        List<PartitionSet> removed = new ArrayList<>(List.of(directory.removed()));
         List<Bytes> parts = new ArrayList<>();
         List<Block> blocks = new ArrayList<>();
         long at = blocksOffset;
         for (Block block : directory.blocks()) {
+            if (leftOut.hasSomeOf(block.table())) {
+                removed.add(PartitionSet.ofTables(block.table()));
+                at += block.totalBytes();
+                continue;
+            }
             Bytes stored = readBlock(file, block, at);
             List<StoredPiece> pieces =
                     block.codec() == null ? StoredPiece.decode(stored, at + block.storedBytes()) : List.of();
@@ -101,8 +115,13 @@ record Window(WindowDirectory directory, long offset, long blocksOffset) {
             parts.addAll(Bodies.load(file, pieces));
             at += block.totalBytes();
         }
-        WindowDirectory without =
-                new WindowDirectory(directory.shard(), directory.after(), directory.through(), Loans.NONE, blocks);
+        WindowDirectory without = new WindowDirectory(
+                directory.shard(),
+                directory.after(),
+                directory.through(),
+                Loans.NONE,
+                blocks,
+                PartitionSet.union(removed));
         parts.add(0, dropAddresses ? ChecksummedFrames.of(without.encode()) : file.read(offset, blocksOffset - offset));
         return Bytes.join(parts);
     }

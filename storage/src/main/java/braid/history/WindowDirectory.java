@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -22,13 +23,17 @@ import org.jspecify.annotations.Nullable;
  * @param after the stamp of the last change before the window
  * @param through the stamp of its last change
  * @param blocks rising by partition
+ * @param removed the tables whose blocks a rewrite has left out
  */
-record WindowDirectory(int shard, long after, long through, Loans loans, List<Block> blocks) {
+record WindowDirectory(int shard, long after, long through, Loans loans, List<Block> blocks, PartitionSet removed) {
     /** Stands where the first format has the size of the first block. */
     private static final int LATER_FORMAT = 0;
 
     private static final int BY_PARTITION = 0;
     private static final int OF_PIECES = 1;
+
+    /** Is no block: the removed tables follow, and end the directory. */
+    private static final int REMOVED_TABLES = 2;
 
     /**
      * All that some neighbouring partitions of one table have in the window. The block is either their compressed runs, or
@@ -44,6 +49,10 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
             int bodyBytes,
             long highestTime,
             List<Entry> entries) {
+        int table() {
+            return PartitionIds.table(entries.get(0).partition);
+        }
+
         int totalBytes() {
             return storedBytes + bodyBytes;
         }
@@ -70,6 +79,10 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
         }
     }
 
+    WindowDirectory(int shard, long after, long through, Loans loans, List<Block> blocks) {
+        this(shard, after, through, loans, blocks, PartitionSet.NONE);
+    }
+
     static WindowDirectory decode(Bytes bytes) {
         ByteReader in = bytes.reader();
         int shard = (int) in.readSigned();
@@ -86,7 +99,9 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
             int storedBytes = (int) in.readVarint();
             int checksum = (int) in.readFixed(4);
             int form = firstFormat ? BY_PARTITION : in.readByte();
-            if (form != BY_PARTITION && form != OF_PIECES) {
+            if (form == REMOVED_TABLES) {
+                return new WindowDirectory(shard, after, through, loans, blocks, new PartitionSet(in.readLongs()));
+            } else if (form != BY_PARTITION && form != OF_PIECES) {
                 throw new MalformedException("a block has the unknown form " + form);
             }
             Codec codec = firstFormat ? Codec.LZ4 : form == BY_PARTITION ? Codec.of(in.readByte()) : null;
@@ -128,6 +143,12 @@ record WindowDirectory(int shard, long after, long through, Loans loans, List<Bl
                 out.writeVarint(entry.rawBytes);
                 partition = entry.partition;
             }
+        }
+        if (!removed.isEmpty()) {
+            out.writeVarint(0);
+            out.writeFixed(0, 4);
+            out.writeByte(REMOVED_TABLES);
+            out.writeLongs(removed.bounds());
         }
         return out.view();
     }

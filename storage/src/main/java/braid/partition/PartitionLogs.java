@@ -11,6 +11,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.SearchTime;
+import braid.model.TableStamps;
 import braid.readiness.Activity;
 import braid.readiness.LiveLogs;
 import braid.readiness.RunCollector;
@@ -20,8 +21,12 @@ import braid.readiness.Watchers;
 import braid.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The logs of one shard's partitions. Memory holds the open window, the windows on their way to the disk, and the last
@@ -81,6 +86,22 @@ public final class PartitionLogs {
         return completedFuture(slice(collector));
     }
 
+    /** Does the same, but leaves out what each table has had up to its stamp among some starts. */
+    public CompletableFuture<Slice> readFrom(
+            TableStamps starts, PartitionSet partitions, Position after, long through, int maxBytes) {
+        if (after.completeStamp() >= starts.highest()) {
+            return read(partitions, after, through, maxBytes);
+        }
+        NavigableMap<Long, PartitionSet> parts =
+                starts.atLeast(after.completeStamp()).split(partitions);
+        long first = parts.firstKey();
+        return read(
+                parts.firstEntry().getValue(),
+                first > after.completeStamp() ? Position.endOf(first) : after,
+                Math.min(through, Objects.requireNonNullElse(parts.higherKey(first), through)),
+                maxBytes);
+    }
+
     /** Returns the stamp of the last trimmed change of these partitions, or 0. Reading on from its end is safe. */
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
         return history.earliest(partitions);
@@ -96,7 +117,15 @@ public final class PartitionLogs {
                 : history.countThrough(partitions, stamp, new long[0]).thenApply(sums -> sums[0]);
     }
 
-    /** Does the same in one pass for the parts between some cuts, as a {@link Tally} has them. */
+    /** Counts each table's partitions up to its own stamp. */
+    public CompletableFuture<Long> countThrough(PartitionSet partitions, TableStamps stamps) {
+        return stamps.split(partitions).entrySet().stream()
+                .map(part -> countThrough(part.getValue(), part.getKey()))
+                .reduce((some, more) -> some.thenCombine(more, Long::sum))
+                .orElseThrow();
+    }
+
+    /** Counts in one pass for the parts between some cuts, as a {@link Tally} has them. */
     public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {
         return live.covers(partitions, Position.endOf(stamp))
                 ? completedFuture(live.countThrough(partitions, stamp, cuts))
@@ -128,15 +157,20 @@ public final class PartitionLogs {
         long windowAfter = history.latest().through();
         return history.seal(live.piecesAfter(windowAfter), live.endPositionsAfter(windowAfter), journaled, endFile)
                 .thenApply(manifest -> {
-                    live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
+                    live.forgetThrough(Math.max(windowAfter, history.trims().highest()));
                     return manifest;
                 });
     }
 
     /** Drops the ended files that lie wholly at or below a stamp. Comes from a log entry, and a seal must follow. */
     public void trim(long throughStamp) {
-        history.trim(throughStamp);
-        live.forgetThrough(history.trimmedThrough());
+        trim(TableStamps.ofAll(throughStamp));
+    }
+
+    /** Does the same, and drops some tables' changes further, each up to the end of a file. */
+    public void trim(TableStamps through) {
+        history.trim(through);
+        live.forgetThrough(history.trims().highest());
     }
 
     /** Says that a manifest is durable in the journal, so that the files trimmed before it may be deleted. */
@@ -179,6 +213,19 @@ public final class PartitionLogs {
     /** Returns the stamp of the last change, or 0. */
     public long lastStamp() {
         return live.lastStamp();
+    }
+
+    /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */
+    public IntStream tablesChangedAfter(PartitionSet tables, long stamp) {
+        return live.lastStampsByTable(tables, stamp).keySet().stream().mapToInt(id -> id);
+    }
+
+    /** Returns the ids of those of some tables that have a change which is not trimmed, rising. */
+    public IntStream retainedTables(PartitionSet tables) {
+        TableStamps trims = history.latest().trims();
+        return live.lastStampsByTable(tables, trims.all()).entrySet().stream()
+                .filter(last -> last.getValue() > trims.of(last.getKey()))
+                .mapToInt(Map.Entry::getKey);
     }
 
     /** Returns the files, for copying, repair and retention. */

@@ -79,6 +79,11 @@ public final class Storage {
         return archive.lastSegmentWithDeletions();
     }
 
+    /** Returns the bytes written in order to leave trimmed tables out of files. */
+    public long bytesRewritten() {
+        return archive.bytesRewritten();
+    }
+
     /** Returns the size of the history files, with what they have in the journal. */
     public long bytesStored() {
         return archive.bytesStored();

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
@@ -122,6 +123,11 @@ public final class LiveLogs {
             changes[i] = runs.changesFrom(first, ready.get(i));
         }
         return new Activity(partitions, changes, countedAfter);
+    }
+
+    /** Returns the stamp of the last change of each of some tables that has changed after a stamp. That counts as nobody's read. */
+    public SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, long after) {
+        return readiness.lastStampsByTable(tables, after);
     }
 
     /** Returns every piece after a stamp, in stream order: the window to seal. */

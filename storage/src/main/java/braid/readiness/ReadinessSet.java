@@ -1,9 +1,12 @@
 package braid.readiness;
 
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -83,5 +86,20 @@ final class ReadinessSet {
                             return true;
                         })
                 .run(root, visits, finds -> Branch.WIDTH * (tally.sums().length - 1L));
+    }
+
+    /** Enters only the branches that have several tables, and news after the stamp. */
+    SortedMap<Integer, Long> lastStampsByTable(PartitionSet tables, long after) {
+        SortedMap<Integer, Long> lasts = new TreeMap<>();
+        new Walk(
+                        Position.endOf(after),
+                        tables,
+                        branch -> PartitionIds.table(branch.lowest()) == PartitionIds.table(branch.highest()),
+                        found -> {
+                            lasts.merge(PartitionIds.table(found.lowest()), found.latest().lastStamp, Math::max);
+                            return true;
+                        })
+                .run(root, new Visits(), finds -> 0);
+        return lasts;
     }
 }

@@ -9,6 +9,7 @@ import braid.host.real.FileDisk;
 import braid.journal.RecordAddress;
 import braid.model.Piece;
 import braid.model.Run;
+import braid.model.TableStamps;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,8 +52,9 @@ class WideFileTest {
             for (int stamp = 1; stamp <= WINDOWS; stamp++) {
                 writer.write(0, stamp, windowAt(stamp));
             }
-            Manifest manifest = new Manifest(2, WINDOWS, 0, WINDOWS, 1, 0, new EndPositions(Bytes.EMPTY));
-            HistoryView view = new HistoryView(0, 1, new long[] {0}, 0, manifest);
+            Manifest manifest =
+                    new Manifest(2, WINDOWS, 0, WINDOWS, 1, TableStamps.NONE, new EndPositions(Bytes.EMPTY));
+            HistoryView view = new HistoryView(0, 1, new long[] {0}, TableStamps.NONE, manifest);
 
             HistoryWriter restarted = new HistoryWriter(disk, 0);
             check(restarted.checkOpenFile(manifest).equals(Loans.NONE), "nothing is lent");

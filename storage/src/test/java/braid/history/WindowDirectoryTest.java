@@ -10,6 +10,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.TableStamps;
 import braid.readiness.Visits;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -52,8 +53,11 @@ class WindowDirectoryTest {
     }
 
     private List<Run> read(Window window) {
-        Selection selection =
-                HistoryFile.use(disk, 0, 0, file -> window.read(file, PartitionSet.ALL, Position.START, new Visits()));
+        Selection selection = HistoryFile.use(
+                disk,
+                0,
+                0,
+                file -> window.read(file, PartitionSet.ALL, Position.START, TableStamps.NONE, new Visits()));
         return Piece.runsOf(ReadAhead.of(selection, Position.START, Long.MAX_VALUE, Long.MAX_VALUE)
                 .pieces());
     }

@@ -12,6 +12,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.TableStamps;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -282,9 +283,9 @@ class HistoryTest {
 
     @Test
     void aLaterFormatIsRefusedByName() {
-        Bytes state = new Manifest(3, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY)).encode();
+        Bytes state = new Manifest(4, 0, 0, 0, 0, TableStamps.NONE, new EndPositions(Bytes.EMPTY)).encode();
 
-        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 3");
+        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 4");
     }
 
     private long bytesReadUntilServing() {

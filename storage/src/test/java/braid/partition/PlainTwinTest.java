@@ -2,6 +2,7 @@ package braid.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.history.History;
 import braid.history.Manifest;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -11,6 +12,8 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.TableStamps;
+import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,12 +23,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 /** Holds the partition logs to a twin that visits every partition, through seals, trims, full disks and crashes. */
 class PlainTwinTest {
+    private static final int TABLES = 3;
+
     private TestingShard shard;
     private RandomGenerator random;
     private long[] partitions;
@@ -35,12 +41,22 @@ class PlainTwinTest {
     private final List<Long> fileEnds = new ArrayList<>();
 
     private long trimmedEnd;
+    private final long[] tableTrims = new long[TABLES];
     private long lastChange;
     private long lastSealed;
     private int openWindows;
 
     @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
     void everyAnswerIsTheTwinsAndNoVisitIsEmpty(@ForAll long seed) {
+        run(seed, false);
+    }
+
+    @Property(tries = 400, seed = "2", shrinking = ShrinkingMode.OFF)
+    void everyAnswerIsTheTwinsWhileTablesAreTrimmedOneByOneAndTheirFilesRewritten(@ForAll long seed) {
+        run(seed, true);
+    }
+
+    private void run(long seed, boolean trimsTables) {
         start(seed);
         for (int step = 0; step < 300; step++) {
             int choice = random.nextInt(100);
@@ -49,11 +65,15 @@ class PlainTwinTest {
             } else if (choice < 62) {
                 seal(random.nextInt(8) == 0);
             } else if (choice < 64) {
-                trim();
+                trim(random.nextLong(shard.stamp + 10));
             } else if (choice < 66) {
                 fault();
             } else if (choice < 72) {
                 shard.world.runFor(random.nextLong(3_000));
+            } else if (trimsTables && choice < 75) {
+                trimTable();
+            } else if (trimsTables && choice < 80) {
+                rewrite();
             } else {
                 ask();
             }
@@ -62,8 +82,24 @@ class PlainTwinTest {
         shard.disk().makeRoom();
         shard.settle();
 
-        shard.assertServesAllAfter(Position.endOf(trimmedEnd));
-        assertThat(shard.world.await(shard.logs.earliest(PartitionSet.ALL))).isEqualTo(trimmedEnd);
+        if (trimsTables) {
+            rewrite();
+            trim(shard.logs.history().sizes().extend(TableStamps.NONE).all()); // Files with nothing left go whole.
+            shard.settle();
+            rewrite();
+            shard.settle();
+            assertFilesHoldNoTrimmedTable();
+        }
+        long lastTrimmed = trimmed(PartitionSet.ALL, Position.START)
+                .mapToLong(Run::stamp)
+                .max()
+                .orElse(0);
+        shard.assertServesAllAfter(Position.endOf(lastTrimmed));
+        assertThat(shard.world.await(shard.logs.earliest(PartitionSet.ALL))).isEqualTo(lastTrimmed);
+        assertThat(readFromTheTrims())
+                .isEqualTo(shard.twin.read(PartitionSet.ALL, Position.START, shard.stamp).stream()
+                        .filter(run -> !isTrimmed(run))
+                        .toList());
         assertThat(shard.logs.isBackedUp()).isFalse();
         assertThat(shard.storage.bytesStored()).isEqualTo(shard.disk().usedBytes());
         assertThat(shard.files())
@@ -84,6 +120,7 @@ class PlainTwinTest {
     private void start(long seed) {
         windowsPerFile = new int[] {1, 2, 5, 64}[(int) (seed & 3)];
         shard = new TestingShard(seed, windowsPerFile);
+
         random = shard.world.random();
         partitions = LongStream.generate(() -> PartitionIds.of(random.nextInt(3), random.nextInt(40)))
                 .limit(random.nextInt(1, 40))
@@ -92,6 +129,7 @@ class PlainTwinTest {
                 .toArray();
         fileEnds.clear();
         trimmedEnd = 0;
+        Arrays.fill(tableTrims, 0);
         lastChange = 0;
         lastSealed = 0;
         openWindows = 0;
@@ -127,11 +165,73 @@ class PlainTwinTest {
         }
     }
 
-    private void trim() {
-        long through = random.nextLong(shard.stamp + 10);
+    private void trim(long through) {
         fileEnds.stream().filter(end -> end <= through).forEach(end -> trimmedEnd = Math.max(trimmedEnd, end));
         shard.trim(through);
         modelSeal(false);
+    }
+
+    private void trimTable() {
+        if (!fileEnds.isEmpty()) {
+            int table = random.nextInt(TABLES);
+            long through = fileEnds.get(random.nextInt(fileEnds.size()));
+            tableTrims[table] = Math.max(tableTrims[table], through);
+            shard.apply(logs -> logs.trim(TableStamps.of(0, Map.of(table, through))));
+            seal(false);
+        }
+    }
+
+    private void rewrite() {
+        History history = shard.logs.history();
+        shard.world.await(history.sizes().measure());
+        history.rewriter().rewriteDue(table -> true);
+    }
+
+    /** Reads the files as a replica would that knows of no table's trim. It must be refused exactly where a change has gone. */
+    private void assertFilesHoldNoTrimmedTable() {
+        Manifest now = shard.logs.history().durable();
+        Manifest unaware = new Manifest(
+                now.version(),
+                now.through(),
+                now.openStart(),
+                now.openWindows(),
+                now.openFirstStamp(),
+                TableStamps.ofAll(now.trimmedThrough()),
+                now.endPositions());
+        SimHost other = shard.world.host("behind");
+        other.disk().restore(shard.disk().copy());
+        PartitionLogs behind = new Storage(other, windowsPerFile).open(TestingShard.ID, unaware.encode());
+        for (Run run : shard.twin.read(PartitionSet.ALL, Position.endOf(trimmedEnd), now.through())) {
+            CompletableFuture<Slice> read =
+                    behind.read(PartitionSet.of(run.partition()), Position.endOf(run.stamp() - 1), run.stamp(), 1);
+            assertThat(shard.world.<String>await(read.handle((slice, error) -> error == null
+                            ? slice.pieces().isEmpty() ? "gap" : "kept"
+                            : ((BraidException) Futures.cause(error)).code().name())))
+                    .isEqualTo(isTrimmed(run) ? "UNAVAILABLE" : "kept");
+        }
+    }
+
+    private List<Run> readFromTheTrims() {
+        List<Run> runs = new ArrayList<>();
+        for (Position at = Position.START; at.completeStamp() < shard.stamp; ) {
+            Slice slice = shard.world.await(shard.logs.readFrom(
+                    TableStamps.of(trimmedEnd, Map.of(0, tableTrims[0], 1, tableTrims[1], 2, tableTrims[2])),
+                    PartitionSet.ALL,
+                    at,
+                    shard.stamp,
+                    1000));
+            runs.addAll(Piece.runsOf(slice.pieces()));
+            at = Position.endOf(slice.through());
+        }
+        return runs;
+    }
+
+    private Stream<Run> trimmed(PartitionSet wanted, Position after) {
+        return shard.twin.read(wanted, after, shard.stamp).stream().filter(this::isTrimmed);
+    }
+
+    private boolean isTrimmed(Run run) {
+        return run.stamp() <= Math.max(trimmedEnd, tableTrims[PartitionIds.table(run.partition())]);
     }
 
     private void fault() {
@@ -200,11 +300,12 @@ class PlainTwinTest {
     /** Returns an answer, or null for a cursor that has expired, having checked that it had reason to. */
     private <T> T answer(PartitionSet wanted, Position after, Supplier<CompletableFuture<T>> question) {
         Manifest durable = shard.logs.history().durable();
-        boolean lostSome = !shard.twin.read(wanted, after, trimmedEnd).isEmpty();
+        boolean lostSome = trimmed(wanted, after).findAny().isPresent();
         try {
             T answer = shard.world.await(Futures.retrying(shard.host.loop(), 2_000_000, question));
             // Until the trimmed files have all been sealed, memory may still serve them.
-            assertThat(lostSome && durable.openStart() >= trimmedEnd)
+            assertThat(lostSome
+                            && durable.openStart() >= Arrays.stream(tableTrims).reduce(trimmedEnd, Math::max))
                     .as("has expired")
                     .isFalse();
             return answer;

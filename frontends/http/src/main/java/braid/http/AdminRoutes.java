@@ -12,14 +12,18 @@ import braid.client.SkipOptions;
 import braid.json.Declarations;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
+import braid.json.RetentionChoice;
 import braid.json.SeekView;
 import braid.json.SkipView;
 import braid.json.StatusView;
+import braid.json.TableChangeView;
+import braid.json.TableDropView;
 import braid.json.TableView;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.TableRetention;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.ReadProtocol.Describe;
@@ -38,6 +42,7 @@ final class AdminRoutes {
         routes.add(POST, "/v1/tables", AdminRoutes::createTable);
         routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
         routes.add(POST, "/v1/tables/{table}/set", AdminRoutes::setTable);
+        routes.add(POST, "/v1/tables/{table}/drop", AdminRoutes::dropTable);
         routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
         routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
         routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
@@ -60,27 +65,33 @@ final class AdminRoutes {
                 OK,
                 admin(exchange)
                         .list()
-                        .thenApply(feeds -> Map.of(
-                                "tables",
-                                feeds.stream()
-                                        .filter(Feed::isTable)
-                                        .map(TableView::of)
-                                        .toList())));
+                        .thenCompose(feeds -> TableView.ofTablesAmong(feeds, admin(exchange)))
+                        .thenApply(tables -> Map.of("tables", tables)));
     }
 
     private static void createTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams", "partitioner", "unaligned");
+        Body body = new Body(
+                exchange,
+                "name",
+                "partitions",
+                "partition_by",
+                "streams",
+                "partitioner",
+                "unaligned",
+                "retention",
+                "retention_size");
+        TableRetention retention = retention(body).forNewTable();
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
         Partitioner partitioner =
                 body.optionalText("partitioner").map(Partitioner::parse).orElse(Partitioner.AUTO);
         CompletableFuture<Feed> table = TableView.create(
-                creator(exchange, body),
+                creator(exchange, body).keeping(retention),
                 body.text("name"),
                 body.number("partitions"),
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(CREATED, table.thenApply(TableView::of));
+        exchange.reply(CREATED, table.thenApply(own -> TableView.of(own, retention)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {
@@ -88,13 +99,28 @@ final class AdminRoutes {
     }
 
     private static void setTable(Exchange exchange) throws IOException {
-        Partitioner partitioner = Partitioner.parse(new Body(exchange, "partitioner").text("partitioner"));
+        Body body = new Body(exchange, "partitioner", "retention", "retention_size", "force");
+        TableChangeView.Asked asked = new TableChangeView.Asked(
+                exchange.name(),
+                retention(body),
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(null),
+                body.flag("force"));
+        exchange.reply(OK, TableChangeView.run(exchange.client(), admin(exchange), asked));
+    }
+
+    private static void dropTable(Exchange exchange) throws IOException {
         exchange.reply(
-                OK, admin(exchange).setPartitioner(exchange.name(), partitioner).thenApply(TableView::of));
+                OK, TableDropView.run(admin(exchange), exchange.name(), new Body(exchange, "force").flag("force")));
+    }
+
+    private static RetentionChoice retention(Body body) {
+        return RetentionChoice.parse(
+                body.optionalText("retention").orElse(null),
+                body.optionalText("retention_size").orElse(null));
     }
 
     private static void showTable(Exchange exchange) {
-        exchange.reply(OK, table(exchange).thenApply(TableView::of));
+        exchange.reply(OK, table(exchange).thenCompose(own -> TableView.lookUp(own, admin(exchange))));
     }
 
     /** Looks up the table that the path names. */

@@ -6,11 +6,21 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Partitioner;
 import braid.model.Table;
+import braid.model.TableRetention;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** A table, the number of streams of its own feed, and the partitioner that holds now for its Kafka producers. */
+/** A table, the number of streams of its own feed, the partitioner that holds now for its Kafka producers, and what it keeps. */
 public record TableView(
-        String name, int partitions, String partitionBy, int streams, String partitioner, boolean kafkaTopic) {
+        String name,
+        int partitions,
+        String partitionBy,
+        int streams,
+        String partitioner,
+        boolean kafkaTopic,
+        String retention,
+        String retentionSize) {
     /** How a table is partitioned unless a prefix is named. */
     public static final String BY_KEY = "key";
 
@@ -34,7 +44,20 @@ public record TableView(
         return admin.createPinnedTable(name, partitions, partitioner);
     }
 
-    public static TableView of(Feed own) {
+    /** Looks up the retentions of the tables among some feeds. */
+    public static CompletableFuture<List<TableView>> ofTablesAmong(List<Feed> feeds, Admin admin) {
+        List<Feed> tables = feeds.stream().filter(Feed::isTable).toList();
+        return admin.retentionsOf(tables.stream().map(Feed::name).toList())
+                .thenApply(retentions -> IntStream.range(0, tables.size())
+                        .mapToObj(at -> of(tables.get(at), retentions.get(at)))
+                        .toList());
+    }
+
+    public static CompletableFuture<TableView> lookUp(Feed own, Admin admin) {
+        return ofTablesAmong(List.of(own), admin).thenApply(one -> one.get(0));
+    }
+
+    public static TableView of(Feed own, TableRetention retention) {
         Table table = own.tables().get(0);
         String by = table.delimiter().isEmpty() ? BY_KEY : BY_PREFIX + table.delimiter();
         return new TableView(
@@ -43,7 +66,9 @@ public record TableView(
                 table.pinned() ? BY_PRODUCER : by,
                 own.streams(),
                 own.partitioner().word(),
-                own.hasTopic());
+                own.hasTopic(),
+                retention.timeInWords(),
+                retention.sizeInWords());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */

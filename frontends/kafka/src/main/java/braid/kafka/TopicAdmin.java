@@ -11,6 +11,7 @@ import braid.model.Partitioner;
 import braid.model.Right.Level;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
@@ -164,15 +165,17 @@ final class TopicAdmin {
         }
         return KafkaErrors.orElse(
                 caller.topic(resource.resourceName())
-                        .thenApply(feed -> result.setConfigs(entriesOf(resource, settings))),
+                        .thenCompose(feed -> caller.client.admin().retentionsOf(List.of(resource.resourceName())))
+                        .thenApply(own -> result.setConfigs(
+                                entriesOf(resource, settings.of(resource.resourceName(), own.get(0))))),
                 why -> result.setErrorCode(KafkaErrors.ofTopic(why).code()).setErrorMessage(ReplyText.of(why)));
     }
 
     /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */
     private static List<DescribeConfigsResourceResult> entriesOf(
-            DescribeConfigsResource topic, TopicSettings settings) {
+            DescribeConfigsResource topic, Map<String, String> settings) {
         List<String> asked = topic.configurationKeys();
-        return settings.of(topic.resourceName()).entrySet().stream()
+        return settings.entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()
                         .setConfigType(TopicSettings.typeOf(setting.getKey()).id())

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.model.Layout;
+import braid.model.TableRetention;
 import braid.protocol.KafkaProtocol.Brokers;
 import java.util.Map;
 import java.util.Optional;
@@ -92,6 +93,16 @@ final class TopicSettings {
         return settings;
     }
 
+    /** Does the same for a topic that exists, and may have a retention of its own. */
+    SortedMap<String, String> of(String topic, TableRetention own) {
+        SortedMap<String, String> settings = of(topic);
+        settings.put(RETENTION, Long.toString(own.millisUnder(retentionMillis)));
+        if (own.limitsSize()) {
+            settings.remove(SIZE);
+        }
+        return settings;
+    }
+
     /** Returns why a new topic cannot have this setting, if it cannot. */
     Optional<String> refusalOf(String topic, String name, @Nullable String value, boolean byMirrorMaker) {
         boolean copiesHeartbeats = byMirrorMaker && name.equals(CLEANUP) && topic.endsWith(".heartbeats");
@@ -101,9 +112,9 @@ final class TopicSettings {
             return Optional.empty();
         }
         String why = switch (name) {
-            case CLEANUP -> "Braid cannot compact a topic: every record goes with the cluster's retention.";
+            case CLEANUP -> "Braid cannot compact a topic: every record goes with its retention.";
             case RETENTION ->
-                "Every topic has the cluster's retention, " + retentionMillis + " ms. See 'braid cluster set'.";
+                "A new topic has the cluster's retention, " + retentionMillis + " ms. See 'braid table set'.";
             default ->
                 of(topic).containsKey(name)
                         ? "Every topic of Braid has " + of(topic).get(name) + "."

@@ -225,7 +225,8 @@ final class FeedCommand {
 
         private void preview(BraidClient client) {
             if (client.await(client.describe(name)).isTable()) {
-                throw invalid("'" + name + "' is a table. Its own feed lasts as long as it does.");
+                throw invalid(
+                        "'" + name + "' is a table. Its own feed lasts as long as it does. See 'braid table drop'.");
             }
             Preview preview = new Preview(name, new ArrayList<>(), new ArrayList<>());
             List<List<String>> rows = new ArrayList<>();

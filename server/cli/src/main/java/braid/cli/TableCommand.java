@@ -1,9 +1,11 @@
 package braid.cli;
 
 import braid.client.BraidClient;
+import braid.json.TableChangeView;
 import braid.json.TableView;
 import braid.model.Feed;
 import braid.model.Partitioner;
+import braid.model.TableRetention;
 import braid.model.Words;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,27 +16,37 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "table",
-        description = "Create and look at tables. Each can be read as a feed of its own name.",
+        description = "Create, change and drop tables. Each can be read as a feed of its own name.",
         footer = {"  braid table create orders --partitions 30000", "  braid table list"},
         subcommands = {
             TableCommand.Create.class,
             TableCommand.ListAll.class,
             TableCommand.Show.class,
-            TableCommand.Change.class
+            TableCommand.Change.class,
+            TableDropCommand.class
         })
 final class TableCommand {
     private static final String PARTITIONERS = "murmur2|crc32|fnv1a|any|auto";
 
     private static String text(List<TableView> tables) {
         return Output.table(
-                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS", "PARTITIONER"),
+                List.of(
+                        "TABLE",
+                        "PARTITIONS",
+                        "PARTITIONED BY",
+                        "STREAMS",
+                        "PARTITIONER",
+                        "RETENTION",
+                        "RETENTION SIZE"),
                 tables.stream()
                         .map(table -> List.of(
                                 table.name(),
                                 table.partitions(),
                                 table.partitionBy(),
                                 table.streams(),
-                                table.partitioner()))
+                                table.partitioner(),
+                                table.retention(),
+                                table.retentionSize()))
                         .toList());
     }
 
@@ -78,17 +90,21 @@ final class TableCommand {
         @Mixin
         FeedCommand.Unaligned unaligned = new FeedCommand.Unaligned();
 
+        @Mixin
+        RetentionOptions retention = new RetentionOptions();
+
         @Override
         void run(BraidClient client) {
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
+            TableRetention kept = retention.choice().forNewTable();
             Feed own = client.await(TableView.create(
-                    unaligned.adminOf(client),
+                    unaligned.adminOf(client).keeping(kept),
                     name,
                     partitions == null ? byDefault : partitions,
                     partitionBy,
                     streams.count(),
                     Partitioner.parse(partitioner)));
-            TableView table = TableView.of(own);
+            TableView table = TableView.of(own, kept);
             output().print(
                             table,
                             "Created table %s with %s. Its own feed has %s.%s"
@@ -103,26 +119,40 @@ final class TableCommand {
     @Command(
             name = "set",
             description = {
-                "Say by which hash a table's Kafka producers must place keys.",
-                "In a pinned table, saved keys stay where they are."
+                "Change what a table keeps, or by which hash its Kafka producers must place keys.",
+                "A retention that keeps less is only previewed, unless you say --force."
             },
-            footer = "  braid table set replies --partitioner any")
+            footer = {"  braid table set clicks --retention 1h --force", "  braid table set replies --partitioner any"})
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "TABLE", description = "Its name.")
         String name = "";
 
         @Option(
                 names = "--partitioner",
-                required = true,
                 paramLabel = PARTITIONERS,
-                description = "A hash; any, to check nothing; or auto, to learn it from the next keys.")
-        String partitioner = "";
+                description =
+                        "A hash; any, to check nothing; or auto, to learn it from the next keys. In a pinned table, saved keys stay where they are.")
+        @Nullable
+        String partitioner;
+
+        @Mixin
+        RetentionOptions retention = new RetentionOptions();
+
+        @Option(names = "--force", description = "Do it though data is removed for good.")
+        boolean force;
 
         @Override
         void run(BraidClient client) {
-            TableView table =
-                    TableView.of(client.await(client.admin().setPartitioner(name, Partitioner.parse(partitioner))));
-            output().print(table, text(List.of(table)));
+            TableChangeView.Asked asked = new TableChangeView.Asked(
+                    name, retention.choice(), partitioner == null ? null : Partitioner.parse(partitioner), force);
+            TableChangeView change = client.await(TableChangeView.run(client, client.admin(), asked));
+            String table = text(List.of(change.table()));
+            output().print(
+                            change,
+                            change.removes() == null
+                                    ? table
+                                    : table.stripTrailing() + "\n"
+                                            + RetentionOptions.text(change.removes(), change.applied(), "expire"));
         }
     }
 
@@ -132,10 +162,8 @@ final class TableCommand {
 
         @Override
         void run(BraidClient client) {
-            List<TableView> tables = client.await(client.admin().list()).stream()
-                    .filter(Feed::isTable)
-                    .map(TableView::of)
-                    .toList();
+            List<TableView> tables = client.await(
+                    TableView.ofTablesAmong(client.await(client.admin().list()), client.admin()));
             output().print(
                             new Tables(tables),
                             tables.isEmpty() ? "There are no tables. See 'braid table create --help'." : text(tables));
@@ -156,7 +184,8 @@ final class TableCommand {
             if (!feed.isTable()) {
                 throw invalid("'" + name + "' is a feed, not a table. See 'braid feed show " + name + "'.");
             }
-            output().print(TableView.of(feed), text(List.of(TableView.of(feed))));
+            TableView table = client.await(TableView.lookUp(feed, client.admin()));
+            output().print(table, text(List.of(table)));
         }
     }
 }

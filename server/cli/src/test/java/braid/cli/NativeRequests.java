@@ -10,6 +10,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.TableProtocol.DropTable;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -46,6 +47,7 @@ final class NativeRequests {
 
     private final Mutator mutator;
     private final Table table;
+    private final long identity;
     private final List<String> names;
     private final Map<String, List<Long>> numbersByField = new HashMap<>();
     private final Map<String, Object> fixedByField = new HashMap<>();
@@ -56,6 +58,7 @@ final class NativeRequests {
     NativeRequests(Mutator mutator, Feed feed, long stamp) {
         this.mutator = mutator;
         this.table = feed.tables().get(0);
+        this.identity = feed.identity();
         this.names = List.of(feed.name(), feed.name(), "made-up", "a/");
         List.of("feed", "table").forEach(field -> numbersByField.put(field, List.of((long) feed.id())));
         List.of("identity", "feedIdentity").forEach(field -> numbersByField.put(field, List.of(feed.identity())));
@@ -70,12 +73,17 @@ final class NativeRequests {
         fixedByField.put(field, value);
     }
 
-    /** Returns a message, or null if its constructor refuses the values that were drawn. */
+    /** Returns a message, or null if its constructor refuses the values that were drawn, or it would drop the table under test. */
     @Nullable
     Message make(Class<?> type) throws ReflectiveOperationException {
         mutator.nextRequest();
         try {
-            return (Message) recordOf(type, 0);
+            Message made = (Message) recordOf(type, 0);
+            return made instanceof DropTable drop
+                            && drop.identity() == identity
+                            && drop.table().equals(table.name())
+                    ? null
+                    : made;
         } catch (InvocationTargetException refused) {
             return null;
         }

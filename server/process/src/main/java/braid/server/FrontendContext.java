@@ -91,6 +91,11 @@ public final class FrontendContext {
         return shared.node.context().catalog().history();
     }
 
+    /** Returns a count that rises whenever a table or a feed may have been dropped or lost. */
+    public long catalogDrops() {
+        return shared.node.context().catalog().drops();
+    }
+
     /** Returns where this node's own services are, on {@link #network()}. */
     public String nodeAddress() {
         Address listen = Settings.listenIn(shared.configuration);

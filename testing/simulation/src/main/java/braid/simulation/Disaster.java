@@ -7,6 +7,7 @@ import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.Dates;
 import braid.model.ErrorCode;
+import braid.model.PartitionIds;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.replication.ReplicaStatus;
 import braid.simulation.check.Loss;
@@ -150,8 +151,12 @@ final class Disaster {
     }
 
     private void salvageFor(Loss loss) {
-        Salvager salvager = (table, position, change) ->
+        Salvager salvager = (table, position, change) -> {
+            // The short-lived tables have checks of their own.
+            if (cluster.feeds().stream().anyMatch(feed -> feed.id() == PartitionIds.table(position.partition()))) {
                 loss.onSalvaged(cluster.history.identify(change.key(), change.value(), change.headers()), position);
+            }
+        };
         cluster.nodes.forEach(node -> salvager.watch(world, node));
     }
 

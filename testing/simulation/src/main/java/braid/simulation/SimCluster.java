@@ -104,6 +104,9 @@ final class SimCluster {
     SimCluster(World world, Plan plan, long initAfterMicros) {
         this.world = world;
         this.plan = plan;
+        if (plan.policy.retentionBytes() > 0) {
+            history.allowTrimsByTable();
+        }
         IntStream.range(0, plan.nodes).forEach(id -> addNode());
         this.operatorHost = newHost("operator");
         this.operator = client(operatorHost);

@@ -86,6 +86,9 @@ public final class Simulation {
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
         Feed topic = world.await(
                 cluster.operator.admin().setEarliest(changes.name(), cluster.pick(List.of(Earliest.values()))));
+        ShortLivedTables shortLived = cluster.plan.policy().retentionBytes() == 0 && random.nextInt(3) == 0
+                ? new ShortLivedTables(cluster, log)
+                : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
         Traffic traffic = new Traffic(cluster, tables, clients);
@@ -105,6 +108,10 @@ public final class Simulation {
         // It takes many moves before old layouts go while readers still have cursors in them.
         scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(cluster.plan.trims() ? pick(0, 1, 4) : 0, stormMicros, operator::changeRetention);
+        scatter(
+                cluster.plan.trims() ? pick(0, 1, 4) : 0,
+                stormMicros,
+                () -> ShortLivedTables.raiseOrReset(cluster, cluster.pick(tables), log));
         // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
         boolean disastrous = !cluster.plan.trims() && random.nextInt(3) == 0;
         if (!disastrous) {
@@ -119,6 +126,11 @@ public final class Simulation {
         others.add(new KafkaReaders(cluster, topic, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
+        if (shortLived != null) {
+            others.add(shortLived);
+            scatter(20, stormMicros, shortLived::writeSome);
+            scatter(pick(1, 3, 6), stormMicros, shortLived::replaceDrafts);
+        }
 
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
@@ -159,6 +171,9 @@ public final class Simulation {
         }
         traffic.verify();
         pinned.verify();
+        if (shortLived != null) {
+            shortLived.verify();
+        }
         cluster.verify();
         return new Result(
                 world.fingerprint(),

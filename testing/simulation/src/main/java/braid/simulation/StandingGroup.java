@@ -11,6 +11,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionIds;
+import braid.model.Table;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.JoinedAfter;
@@ -79,14 +80,17 @@ final class StandingGroup {
                 .filter(write -> feed.prefixes().isEmpty()
                         || feed.prefixes().stream().anyMatch(write.key().text()::startsWith))
                 .anyMatch(write -> write.position().stamp()
-                        <= trimmedThrough(write.table()
-                                .shardOf(PartitionIds.partition(write.position().partition()))));
+                        <= trimmedThrough(
+                                write.table(),
+                                write.table()
+                                        .shardOf(PartitionIds.partition(
+                                                write.position().partition()))));
     }
 
-    private long trimmedThrough(int shard) {
+    private long trimmedThrough(Table table, int shard) {
         return cluster.leaderOf(shard)
                 .map(leader -> SimCluster.shardOn(leader, shard))
-                .map(ExpiryCheck::trimmedThrough)
+                .map(replica -> ExpiryCheck.trimsOf(replica).of(table.id()))
                 .orElse(0L);
     }
 

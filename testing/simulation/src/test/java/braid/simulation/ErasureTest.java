@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -152,37 +153,58 @@ class ErasureTest extends Story {
 
     @Test
     void whatIsTrimmedBySizeLeavesTheJournalsToo() {
-        trimBySizeAfter(this::saveTheSecret);
+        trimBySizeAfter(this::saveTheSecret, noise -> {
+            writer.write(orders, keyIn(0), noise);
+            world.runUntil(writer::isDone);
+        });
 
         assertThat(filesWithTheSecret()).isEmpty();
     }
 
     /** Some of the producers have their intake in the shard that is not trimmed. */
     @Test
-    void andTheJournalOfAKafkaProducersIntake() {
+    void aValueThatASizeLimitTrimsLeavesTheJournalOfAKafkaProducersIntake() {
         world.await(cluster.operator.admin().createTable("cards", 20, "", 1));
-        trimBySizeAfter(() -> {
-            for (int i = 0; i < 6; i++) {
-                HandProducer producer = new HandProducer(cluster, "", i % 3);
-                var batch = producer.numbered(0, 0, HandProducer.record(1, keyIn(0), SECRET));
-                assertThat(world.await(producer.send(HandProducer.to("cards", 0, batch)))
-                                .errorCode())
-                        .isZero();
-            }
-        });
+        trimBySizeAfter(
+                this::produceTheSecretToCards,
+                noise -> world.await(cluster.operator.writer().put("cards", keyIn(0), noise)));
 
-        assertThat(read(ReadOptions.feed("cards").untilNow())).isEmpty();
+        assertThat(read(ReadOptions.feed("cards").untilNow())).noneMatch(change -> SECRET.equals(change.valueText()));
         assertThat(filesWithTheSecret()).isEmpty();
     }
 
-    private void trimBySizeAfter(Runnable save) {
+    @Test
+    void aDroppedTablesValueLeavesTheJournalOfAKafkaProducersIntake() {
+        Admin admin = cluster.operator.admin();
+        world.await(admin.previewSettings(Duration.ofDays(1), null, null).thenCompose(admin::changeSettings));
+        world.await(admin.createTable("cards", 20, "", 1));
+        pass(70);
+        produceTheSecretToCards();
+        assertThat(filesWithTheSecret()).isNotEmpty();
+
+        world.await(admin.previewDropTable("cards").thenCompose(admin::dropTable));
+        pass(30);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    private void produceTheSecretToCards() {
+        for (int i = 0; i < 6; i++) {
+            HandProducer producer = new HandProducer(cluster, "", i % 3);
+            var batch = producer.numbered(0, 0, HandProducer.record(1, keyIn(0), SECRET));
+            assertThat(world.await(producer.send(HandProducer.to("cards", 0, batch)))
+                            .errorCode())
+                    .isZero();
+        }
+    }
+
+    private void trimBySizeAfter(Runnable save, Consumer<String> flood) {
         Admin admin = cluster.operator.admin();
         world.await(admin.previewSettings(Duration.ofDays(1), 20_000L, null).thenCompose(admin::changeSettings));
         pass(70);
         save.run();
         for (int i = 0; i < 15; i++) {
-            writer.write(orders, keyIn(0), world.noise(2_000));
-            world.runUntil(writer::isDone);
+            flood.accept(world.noise(2_000));
         }
         pass(10);
     }

@@ -40,6 +40,7 @@ public final class ClientHistory {
     private final List<TeamLog> teams = new ArrayList<>();
     private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
     private @Nullable Loss loss;
+    private boolean trimsByTable;
     private boolean settled;
     private int trimmableAtSettling;
     private long moment;
@@ -306,5 +307,15 @@ public final class ClientHistory {
             return view.stream() == View.WHOLE_FEED || view.stream() == View.partition(partition);
         }
         return view.stream() == feed.streamOf(write.partition, view.firstLayout() ? 0 : stamp);
+    }
+
+    /** From now on a shard may trim one table further than another, as under a size limit or by a table's own retention. */
+    public void allowTrimsByTable() {
+        trimsByTable = true;
+    }
+
+    /** Names what has one start for a reader from the earliest: a write's shard, or only its table there. */
+    List<Integer> trimmedTogetherWith(Write write) {
+        return trimsByTable ? List.of(write.shard(), write.table().id()) : List.of(write.shard());
     }
 }

@@ -269,16 +269,16 @@ public final class Reading {
             return;
         }
         int next = 0;
-        BitSet shardsBegun = new BitSet();
+        Set<List<Integer>> begun = new HashSet<>();
         for (Write write : expected) {
             if (end.isBefore(write.position())) {
                 break;
             } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
                 next++;
-                shardsBegun.set(write.shard());
+                begun.add(history.trimmedTogetherWith(write));
             } else {
                 require(
-                        isExcused(write) && !shardsBegun.get(write.shard()),
+                        isExcused(write) && !begun.contains(history.trimmedTogetherWith(write)),
                         "A change was skipped",
                         this,
                         write,

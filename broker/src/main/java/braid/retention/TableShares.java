@@ -1,0 +1,135 @@
+package braid.retention;
+
+import braid.catalog.RetentionRules;
+import braid.history.History;
+import braid.history.StoredFile;
+import braid.model.Stamps;
+import braid.model.TableRetention;
+import braid.model.TableStamps;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses what single tables must lose for a node to stay within their sizes and its own. A table always loses its part of its oldest
+ * file, in the shard that holds most of it.
+ *
+ * <p>The node's size is shared equally among the tables that have history there. The largest loses first, so what small tables
+ * leave of their shares goes to the large ones.
+ */
+final class TableShares {
+    /** Files that belong to no table come off the shares, up to this part of the size. */
+    private static final int OVERHEAD_DIVISOR = 4;
+    /** A table that is within this part of its share loses along with the largest, which saves rewriting their files. */
+    private static final int TOLERANCE_DIVISOR = 8;
+
+    /** What is left of one table, and how far it is trimmed for that, in each shard. */
+    private final class Usage {
+        final int table;
+        final long[] bytes = new long[shards.size()];
+        final long[] through = new long[shards.size()];
+        long total;
+
+        Usage(int table) {
+            this.table = table;
+        }
+
+        int largestShard() {
+            return IntStream.range(0, bytes.length).reduce(0, (most, next) -> bytes[next] > bytes[most] ? next : most);
+        }
+
+        /** Gives up the table's oldest part in a shard, if that ends by a stamp. */
+        boolean trimOne(int shard, long latestEnd) {
+            StoredFile part =
+                    bytes[shard] == 0 ? null : shards.get(shard).sizes().nextFileOf(table, through[shard]);
+            if (part == null || part.end() > latestEnd) {
+                return false;
+            }
+            through[shard] = part.end();
+            bytes[shard] -= part.bytes();
+            total -= part.bytes();
+            totalBytes -= part.bytes();
+            return true;
+        }
+    }
+
+    private final List<History> shards;
+    private final Map<Integer, Usage> byTable = new TreeMap<>();
+    private long totalBytes;
+
+    /** Takes histories whose sizes have been measured. */
+    TableShares(List<History> shards) {
+        this.shards = shards;
+        for (int shard = 0; shard < shards.size(); shard++) {
+            for (Map.Entry<Integer, Long> kept :
+                    shards.get(shard).sizes().bytesByTable().entrySet()) {
+                Usage usage = byTable.computeIfAbsent(kept.getKey(), Usage::new);
+                usage.bytes[shard] = kept.getValue();
+                usage.total += kept.getValue();
+                totalBytes += kept.getValue();
+            }
+        }
+    }
+
+    /** Cuts each table down to its own size, and a dropped one to nothing. */
+    void limitTables(RetentionRules rules) {
+        for (Usage usage : byTable.values()) {
+            TableRetention own = rules.of(usage.table);
+            long limit = rules.dropped().contains(usage.table) ? 0 : own.limitsSize() ? own.bytes() : Long.MAX_VALUE;
+            for (boolean goesOn = true; goesOn && usage.total > limit; ) {
+                goesOn = usage.trimOne(usage.largestShard(), Long.MAX_VALUE);
+            }
+        }
+    }
+
+    /** Cuts all tables down to the node's size. Returns false if whole files must go too, since so many have no table left. */
+    boolean limitNode(long limitBytes) {
+        long empty =
+                shards.stream().mapToLong(shard -> shard.sizes().emptyBytes()).sum();
+        long overhead =
+                empty + shards.stream().mapToLong(History::openFileBytes).sum();
+        long share = (limitBytes - Math.min(overhead, limitBytes / OVERHEAD_DIVISOR))
+                / Math.max(
+                        1,
+                        byTable.values().stream()
+                                .filter(usage -> usage.total > 0)
+                                .count());
+        while (totalBytes + overhead > limitBytes) {
+            Usage largest = byTable.values().stream()
+                    .max(Comparator.comparingLong(usage -> usage.total))
+                    .orElse(null);
+            if (largest == null || largest.total <= share || !trimAlongWith(largest, share)) {
+                return empty
+                        <= limitBytes
+                                / OVERHEAD_DIVISOR; // Otherwise the rest is in open files, which are about to be ended.
+            }
+        }
+        return true;
+    }
+
+    /** Returns what was chosen in the shard with an index. */
+    TableStamps through(int shard) {
+        return TableStamps.of(
+                Stamps.NONE,
+                byTable.values().stream()
+                        .filter(usage -> usage.through[shard] > 0)
+                        .collect(Collectors.toMap(usage -> usage.table, usage -> usage.through[shard])));
+    }
+
+    private boolean trimAlongWith(Usage largest, long share) {
+        int shard = largest.largestShard();
+        long alike = Math.max(largest.total / 2, share - share / TOLERANCE_DIVISOR);
+        if (!largest.trimOne(shard, Long.MAX_VALUE)) {
+            return false;
+        }
+        for (Usage other : byTable.values()) {
+            for (boolean goesOn = other != largest; goesOn && other.total > alike; ) {
+                goesOn = other.trimOne(shard, largest.through[shard]);
+            }
+        }
+        return true;
+    }
+}

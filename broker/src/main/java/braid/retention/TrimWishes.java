@@ -1,0 +1,129 @@
+package braid.retention;
+
+import braid.catalog.RetentionRules;
+import braid.history.History;
+import braid.link.Futures;
+import braid.model.ClusterSettings;
+import braid.model.PartitionSet;
+import braid.model.Stamps;
+import braid.model.TableStamps;
+import braid.retention.RetentionProtocol.Wish;
+import braid.shard.Shard;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Works out, for one round, what each of a node's replicas would have trimmed: by age, by size, and because a table was dropped. */
+final class TrimWishes {
+    private final RetentionRules rules;
+    private final List<Shard> shards;
+    private final List<History> histories;
+    private final UnsavedSizes unsaved;
+
+    /** Whether the tables' sizes are needed. Otherwise files only go whole. */
+    private final boolean goesByTable;
+
+    TrimWishes(RetentionRules rules, List<Shard> shards, UnsavedSizes unsaved) {
+        this.rules = rules;
+        this.shards = shards;
+        this.unsaved = unsaved;
+        this.histories = shards.stream().map(shard -> shard.logs().history()).toList();
+        this.goesByTable = rules.limitTables()
+                || histories.stream().anyMatch(history -> history.sizes().hasTableTrims())
+                || (rules.cluster().limitsSize() && retainSeveralTables(shards));
+    }
+
+    /** Completes once the sizes that the wishes need are known, which is at once if they need none. */
+    CompletableFuture<?> measure() {
+        return Futures.all(histories.stream()
+                .filter(history -> goesByTable)
+                .map(history -> history.sizes().measure())
+                .toList());
+    }
+
+    /**
+     * Returns for each shard what must go whatever its age.
+     *
+     * @param roomBytes what the node may keep, if the cluster limits that
+     * @param canRewrite false on a full disk, where only whole files make room
+     */
+    List<TableStamps> excess(long roomBytes, boolean canRewrite) {
+        TableShares shares = new TableShares(goesByTable ? histories : List.of());
+        shares.limitTables(rules);
+        boolean fits = !rules.cluster().limitsSize() || (goesByTable && canRewrite && shares.limitNode(roomBytes));
+        long[] wholeFiles = fits || unsaved.areAwaited()
+                ? new long[shards.size()]
+                : SizeLimit.excessThrough(
+                        shards.stream()
+                                .map(shard -> SizeLimit.Retained.of(
+                                        shard.logs().history(), start -> unsaved.bytesOf(shard, start)))
+                                .toList(),
+                        roomBytes);
+        return IntStream.range(0, shards.size())
+                .mapToObj(at -> {
+                    TableStamps through = dropped(shards.get(at)).atLeast(wholeFiles[at]);
+                    return goesByTable ? histories.get(at).sizes().extend(through.max(shares.through(at))) : through;
+                })
+                .toList();
+    }
+
+    Wish wishFor(Shard shard, TableStamps excess, TableStamps excessSoon) {
+        History history = shard.logs().history();
+        ClosedEnds ends = ClosedEnds.of(shard);
+        return new Wish(
+                shard.id(),
+                rules.retentions()
+                        .map(millis -> ends.olderThan(millis, millis / Retention.GRACES_PER_RETENTION, history))
+                        .toArray(),
+                excess.beyond(history.latest().trims()),
+                excessSoon.beyond(history.latest().trims()),
+                mustEndFile(shard),
+                history.latest().openStart(),
+                rules.retentions()
+                        .map(millis -> Math.min(ends.through(), ends.olderThan(millis, 0, history)))
+                        .toArray(),
+                rules.cluster(),
+                rules.digest());
+    }
+
+    private static boolean retainSeveralTables(List<Shard> shards) {
+        return shards.stream()
+                .flatMapToInt(shard -> shard.logs().retainedTables(PartitionSet.ALL))
+                .distinct()
+                .skip(1)
+                .findAny()
+                .isPresent();
+    }
+
+    private TableStamps dropped(Shard shard) {
+        long ended = shard.logs().history().latest().openStart();
+        return TableStamps.of(
+                Stamps.NONE,
+                shard.logs()
+                        .retainedTables(rules.dropped().ids())
+                        .boxed()
+                        .collect(Collectors.toMap(table -> table, table -> ended)));
+    }
+
+    private boolean mustEndFile(Shard shard) {
+        History history = shard.logs().history();
+        long openStart = history.latest().openStart();
+        return isTooLarge(history.openFileBytes(), rules.cluster().retentionBytes())
+                || shard.logs()
+                        .tablesChangedAfter(rules.dropped().ids(), openStart)
+                        .findAny()
+                        .isPresent()
+                || (rules.limitTables()
+                        && shard.logs()
+                                .tablesChangedAfter(PartitionSet.ALL, openStart)
+                                .anyMatch(table -> isTooLarge(
+                                        history.sizes().openBytesOf(table),
+                                        rules.of(table).bytes())));
+    }
+
+    private boolean isTooLarge(long openBytes, long limitBytes) {
+        return limitBytes != ClusterSettings.NO_SIZE_LIMIT
+                && openBytes > limitBytes / shards.size() / Retention.FILES_PER_RETENTION;
+    }
+}

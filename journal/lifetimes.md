@@ -1,0 +1,76 @@
+# A lifetime for each table
+
+**The problem.** A shard had one chain of history files and one trim point. So no table could be dropped or have its own retention, and under a size limit a flood of clicks erased every invoice.
+Commit 27879dc0 had a working design, made before [closed ends](closed-ends.md). This is its port.
+
+## Trim points, not chains
+
+| Option | Verdict |
+| --- | --- |
+| A chain of files for each retention | Not built. Tables without a setting would still share a chain, a raise would save no history, and each chain costs a sync for each window. |
+| Holes punched into files | Not built. Java has no call for it, and small tables share pages. |
+| **One chain, a trim point for each table, and files written again without the trimmed tables** | Chosen. The write path is unchanged. The price is a second write of whatever outlives its neighbours. |
+
+A table's trim point is the end of a file, whose successor's header has every partition's last position. So expiry stays exact.
+Replicas rewrite in their own time, and copy parts from each other. Each header, window and summary therefore names the tables that it lacks, and a replica whose log has not brought that trim refuses the read.
+
+## Trims by table against closed ends
+
+All shards close the end of each file, and its age counts from then. That proof names no retention and no table: *every change up to this end, in any shard that was not silent, is at least this old*.
+So it stays as it is, and is asked once for each retention that some table has.
+
+| Option | Verdict |
+| --- | --- |
+| Leaders sample the ages of writes, as in 27879dc0 | Not taken. It trusts stamps for the last hundredth of the retention. |
+| Each replica's wish has a stamp for each table, as in 27879dc0 | Not taken. Every replica would walk its tables each second, and send them. |
+| **A wish has a stamp for each distinct retention** | Chosen. The leader takes the median of each, and walks the shard's retained tables only when a median has moved (`AgreedAges`). With one retention a wish is what it was. |
+| A table's lapse also vouches for tables of a shorter retention | Not taken. The log records what *once* was past retention. After a raise, that would vouch for a table that never was, and Kafka's `earliest` would skip it. |
+
+| Place | Rule now |
+| --- | --- |
+| `EndCloser` | Unchanged. It waits for a silent shard for a sixteenth of the *cluster's* retention. A shorter table is trimmed meanwhile by its files' endings, and counts as lapsed only once they are on record. |
+| `Lapse` in a trim | A stamp for all, by the longest retention, and one for each retained table. Exceptions are kept from the lowest, so each table still finds its silent shards. |
+| `GivenUp`, `Offsets` | Both stamps are by table, and stranded changes are counted by table. With one retention the same requests are made as before. |
+| `StampAges` | One list serves all retentions: as fine as the shortest needs, and thinned by age up to the longest. |
+| `SettingsCheck` | The catalog confirms a digest of all tables' rules and drops, besides the settings. |
+| `LostTables` | A dropped table is known, and a table counts only while it has changes above its own trim point. |
+| `TrimNotices`, `JournalExpiry`, `LastSizeLimit` | Go by the furthest trim. Intakes are told of trims as soon as any table has a rule or was dropped. |
+| `ExpiryWatch`, `ChangedEnds` | Took one stamp as the sign of a new trim. A table can be trimmed below another's point, so they take a digest or a sum. |
+| `Pruner` | Counts kept changes by table, and asks for the trims again after counting. |
+| `Offers`, `Partitioners` | Unchanged. The first reads whole files, and the second only what earlier releases stored. |
+| A Kafka group in doubt after a loss | May bring back a topic for the longest retention, since that long its records are kept. |
+| Kafka's `Caller` | Kept a table for as long as the catalog's epoch. A drop now ends that too. |
+| Salvage | Starts at the table's own trim point, and passes over a file that was copied without the table. |
+
+The readiness tree lists a shard's tables by taking each branch of one table whole, so writes keep no list of tables.
+
+## Drops
+
+- Only the catalog's record of dropped ids lets a node discard changes. A table that a copy merely lacks may be new, or lost.
+- A leader that is cut off from the catalog would acknowledge a new table's writes into the dropped one of that name. So a name's next use waits until every shard has logged the drop (`DropNotes`). The drop itself waits for no shard, since it must work on full disks.
+- An intake retries a committed round for ever. So shards take a dropped table's changes from intakes, and trim them.
+- In 27879dc0 a dropped table's group vanished, and a worker went on with a new one. Here it stays, as that of a lost table does. That alone was not enough: a worker's heartbeats went on succeeding, and its next poll had no error. The coordinator now refuses them.
+- After a loss of the catalog, `cluster set` with both limits needed no `--force`, since the operator had vouched for them. A table's own retention that the restore had brought back would then have trimmed with a preview of 0 changes.
+  Now such a cluster's preview counts every table, and needs `--force`.
+
+## Not built: one stamp in all shards
+
+Under a size limit each shard still cuts a table at the end of one of its own files. The plan was to cut it at one stamp, so that a Kafka partition always has a beginning. Since then
+[`--earliest kept`](declared-starts.md) gives it one: the highest of those cuts. What is left to gain is that other readers begin there too. The price is that quiet shards lose history which the limit does not need,
+and `UnevenTrimsTest.aFloodInOneShardHidesNothingOfAnother` and `onlyReadersOfWhatAFloodHasPushedOutAreTold` demand the opposite. So it needs a decision first.
+
+It would go like this. A leader that has trimmed a table by size sends the stamp to all shards, without waiting for silent ones. Each closes it, and keeps the highest in a register.
+`TrimProposer.promise` counts that as given up, and `TrimWishes.excess` wishes for the files wholly below it. Those trims send no higher stamp, so nothing cascades.
+
+## What is left
+
+- A dropped table's partitions keep their end positions in the heap and in checkpoints, and count toward the limit. A restore can bring the table back, and `Ids` finds used ids by them, so forgetting them needs a design.
+- Any change of a table's rule, and any drop, voids the trims that are under way in all shards, for about two seconds. Such changes every second would stop trimming.
+- A restore that loses a table's *only* rule leaves no trace of it. The manual tells the operator to check `table list`.
+- If some table outlives the others, Kafka's `earliest` can be refused in vain for a feed of several tables, where a shard's trimmed files had only some of them.
+- What is left of files is not merged, and a rewrite is not paced. On a full disk the size limit takes whole files, with all their tables.
+- A node that crashes in a rewrite, and whose replica has left before it starts again, keeps the unfinished `rewriting.` file.
+- A library writer fails all writes in a batch that has one to a dropped table. A preview names a group by its oldest unprocessed change of any table.
+- The status page shows no table's retention, and Kafka's `DeleteTopics` and `retention.ms` are not connected. The audit has no scenario. Nothing was measured with thousands of tables.
+
+## Runs

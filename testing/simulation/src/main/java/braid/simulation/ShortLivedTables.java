@@ -1,0 +1,273 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.catalog.Catalog;
+import braid.catalog.Schema;
+import braid.client.Admin;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Saved;
+import braid.client.Start;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.model.TableRetention;
+import braid.testing.SimHost;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds tables that lose their history to a run, whose other readers show that nothing else is lost.
+ * {@code clicks} has a short retention or a small size, and shares a feed with {@code invoices}, which keeps all, whatever the cluster's retention. {@code drafts} is dropped, and made anew.
+ *
+ * <p>A reader of that feed from its earliest change must get every invoice, and every click that was sent after it opened, with no gap. Or it must
+ * be told that its cursor has expired. In the end no replica's history holds a draft, nor a click if those have a retention by time.
+ *
+ * <p>A restore or a forced recovery may lose writes and undo the drop, and the operator then repeats it. Only later writes must be
+ * read then. Their sequence numbers still show whether any invoice, or any change of the new table, was trimmed.
+ */
+final class ShortLivedTables implements Readers {
+    private static final int BURST = 15;
+    private static final int MOST_READERS = 4;
+
+    private record Sent(String table, String key, CompletableFuture<Saved> outcome) {}
+
+    private final SimCluster cluster;
+    private final RandomGenerator random;
+
+    private final Admin admin;
+    private final SimHost host;
+    private final BraidClient client;
+    private final TableRetention retention;
+    private final ReusedTable drafts;
+    private final MarkedValues passing;
+    private final MarkedValues lasting;
+    private final List<Sent> sent = new ArrayList<>();
+    private final List<MixedReader> readers = new ArrayList<>();
+    private CompletableFuture<?> resumingTrims = CompletableFuture.completedFuture(null);
+
+    /** The writes before this one may have been lost. */
+    private int firstSafe;
+
+    private boolean settled;
+
+    ShortLivedTables(SimCluster cluster, Consumer<String> log) {
+        this.cluster = cluster;
+        this.random = cluster.random();
+
+        this.admin = cluster.operator.admin().unaligned();
+        this.host = cluster.newHost("short-lived");
+        this.client = cluster.client(host);
+        this.retention = random.nextInt(3) == 0
+                ? TableRetention.DEFAULT.withSizeLimit(3_000)
+                : TableRetention.of(Duration.ofMillis(500));
+        this.passing = new MarkedValues(random);
+        this.lasting = new MarkedValues(random);
+        log.accept("clicks have " + retention);
+        cluster.world.await(admin.keeping(retention).createTable("clicks", 6, "", 2));
+        if (cluster.plan.trims()) {
+            cluster.history.allowTrimsByTable();
+        }
+        Admin keepingAll = cluster.plan.trims() ? admin.keeping(TableRetention.of(Duration.ofDays(1))) : admin;
+        cluster.world.await(keepingAll.createTable("invoices", 6));
+        this.drafts = new ReusedTable(cluster, keepingAll, client, passing, log);
+        cluster.world.await(admin.createFeed("mixed", List.of("clicks", "invoices"), 2));
+    }
+
+    /** For a run that does trim: makes the other tables the short-lived ones. None goes below the plan's retention, by which the checks go. */
+    static void raiseOrReset(SimCluster cluster, Table table, Consumer<String> log) {
+        cluster.history.allowTrimsByTable();
+        Admin admin = cluster.operator.admin();
+        long millis = cluster.plan.policy().retention().toMillis() * cluster.pick(List.of(0, 2, 100));
+        log.accept("the retention of " + table.name() + " to " + millis + " ms");
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                admin.previewRetention(table.name(), millis, null).thenCompose(admin::changeRetention),
+                done -> {},
+                refusal -> check(
+                        refusal.isRetryable() || refusal.code() == ErrorCode.CONFLICT,
+                        "A retention was refused",
+                        refusal));
+    }
+
+    void writeSome() {
+        if (!settled) {
+            writeBurst();
+        }
+    }
+
+    /** Drops {@code drafts}, or once that is done makes it anew. */
+    void replaceDrafts() {
+        drafts.moveOn();
+    }
+
+    private void writeBurst() {
+        drafts.writeSome();
+        for (int i = 0; i < BURST; i++) {
+            String table = cluster.pick(List.of("clicks", "clicks", "invoices"));
+            boolean lasts = table.equals("invoices") || (table.equals("clicks") && retention.limitsSize());
+            String key = "key" + sent.size();
+            sent.add(new Sent(
+                    table, key, client.writer().put(table, Bytes.utf8(key), (lasts ? lasting : passing).next())));
+        }
+    }
+
+    @Override
+    public void disturb() {
+        if (readers.size() < MOST_READERS && random.nextBoolean()) {
+            readers.add(new MixedReader());
+        } else if (!readers.isEmpty() && !settled) {
+            MixedReader reader = cluster.pick(readers);
+            reader.stalled = !reader.stalled;
+            reader.readOn();
+        }
+    }
+
+    @Override
+    public void settle() {
+        settled = true;
+        firstSafe = cluster.history.loss() == null ? 0 : sent.size();
+        readers.add(new MixedReader());
+        readers.forEach(reader -> {
+            reader.stalled = false;
+            reader.readOn();
+        });
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        drafts.moveOn();
+        resumeTrims();
+        return drafts.isMadeAnew()
+                && sent.stream().allMatch(write -> write.outcome.isDone())
+                && readers.stream().allMatch(reader -> reader.lacking().isEmpty())
+                && leftovers().isEmpty();
+    }
+
+    /** Reads the feed once more, now that the trims have been made. */
+    void verify() {
+        drafts.verify();
+        if (cluster.history.loss() != null) {
+            writeBurst();
+            cluster.await(
+                    "the last short-lived writes",
+                    () -> sent.stream().allMatch(write -> write.outcome.isDone()),
+                    this::toString);
+            firstSafe = sent.size() - BURST;
+        }
+        MixedReader last = new MixedReader();
+        cluster.await(
+                "a last reader of the mixed feed",
+                () -> last.reader != null && last.lacking().isEmpty(),
+                () -> "it lacks " + last.lacking());
+        check(
+                !last.ended || retention.limitsSize() || cluster.history.loss() != null,
+                "A reader expired though nothing was left to trim");
+    }
+
+    @Override
+    public String toString() {
+        return "readers lack " + readers.stream().map(MixedReader::lacking).toList() + ", not erased from "
+                + leftovers() + ", " + drafts;
+    }
+
+    /** After a loss of the catalog nothing is trimmed until an operator gives the retention again. */
+    private void resumeTrims() {
+        boolean isPaused = cluster.leaderOf(Catalog.SHARD)
+                .map(leader -> leader.node().context().catalog())
+                .filter(catalog -> catalog.get(Schema.DOUBT, "") != null || catalog.history() != 0)
+                .isPresent();
+        if (isPaused && resumingTrims.isDone()) {
+            resumingTrims = admin.previewSettings(cluster.plan.policy().retention(), 0L, null)
+                    .thenCompose(admin::changeSettings);
+        }
+    }
+
+    private List<String> leftovers() {
+        return IntStream.range(0, cluster.plan.shards())
+                .boxed()
+                .flatMap(shard -> cluster.replicasOf(shard).stream()
+                        .flatMap(node -> passing.filesOn(node.host.disk(), "history." + shard + ".").stream()
+                                .map(file -> node.name() + "/" + file)))
+                .toList();
+    }
+
+    private final class MixedReader {
+        private final Map<String, Long> lastSequences = new HashMap<>();
+        private final Set<String> keys = new HashSet<>();
+        private @Nullable Reader reader;
+        private int sentBefore = Integer.MAX_VALUE;
+        private boolean stalled;
+        private boolean ended;
+
+        MixedReader() {
+            ReadOptions options =
+                    ReadOptions.feed("mixed").from(Start.earliest()).bufferBytes(1_000);
+            Futures.whenDone(
+                    host.loop(),
+                    client.openReader(random.nextBoolean() ? options : options.wholeFeed()),
+                    opened -> {
+                        reader = opened;
+                        sentBefore = sent.size();
+                        opened.onReady(this::readOn);
+                    },
+                    refusal -> {
+                        check(refusal.isRetryable(), "The mixed feed could not be opened", refusal);
+                        ended = true;
+                    });
+        }
+
+        void readOn() {
+            try {
+                for (Batch batch; reader != null && !stalled && !ended && (batch = reader.poll()) != null; ) {
+                    batch.forEach(this::take);
+                }
+            } catch (BraidException refusal) {
+                check(
+                        refusal.code() == ErrorCode.CURSOR_EXPIRED
+                                || (refusal.code() == ErrorCode.CURSOR_UNSAFE && cluster.history.loss() != null),
+                        "A reader of the mixed feed failed",
+                        refusal);
+                ended = true;
+            }
+        }
+
+        List<String> lacking() {
+            return IntStream.range(firstSafe, ended ? 0 : sent.size())
+                    .filter(i -> i >= sentBefore || sent.get(i).table.equals("invoices"))
+                    .mapToObj(sent::get)
+                    .filter(write -> !write.outcome.isCompletedExceptionally() && !keys.contains(write.key))
+                    .map(write -> write.table + "/" + write.key)
+                    .toList();
+        }
+
+        private void take(Change change) {
+            Long before = lastSequences.put(change.table() + "/" + change.partition(), change.sequence());
+            boolean followsOn = before == null
+                    ? change.sequence() == 1 || change.table().equals("clicks")
+                    : change.sequence() == before + 1;
+            if (!followsOn) {
+                host.loop()
+                        .fail(new AssertionError(
+                                "A reader of the mixed feed got " + change + " after sequence number " + before));
+            }
+            keys.add(change.keyText());
+        }
+    }
+}
