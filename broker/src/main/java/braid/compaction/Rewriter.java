@@ -1,0 +1,407 @@
+package braid.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Keeping;
+import braid.catalog.Schema;
+import braid.compaction.CompactionProtocol.CopyValueFile;
+import braid.compaction.CompactionProtocol.Legacy;
+import braid.compaction.TableValues.Gap;
+import braid.compaction.TableValues.Lane;
+import braid.compaction.TableValues.Listing;
+import braid.config.NodeConfig;
+import braid.host.Host;
+import braid.host.MemoryUse;
+import braid.host.Worker;
+import braid.latest.KeyTable;
+import braid.latest.Rewrite;
+import braid.latest.ValueFile;
+import braid.latest.ValueImport;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.PartitionIds;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.peer.NodeContext;
+import braid.raft.Members;
+import braid.replication.Replica;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Carries out a leader's rewrites. Each claims a name in the log, makes the file, waits until a majority of the replicas have
+ * it, and lists it by a second entry. A rewrite that is cut short leaves nothing: a later claim makes its file obsolete.
+ */
+final class Rewriter {
+    private static final int POOL_BYTES_A_KEY = 256;
+    private static final int MOST_KEYS = 1 << 20;
+
+    /** What a change takes in memory beyond its bytes, while a part of the log is sorted. */
+    private static final int BYTES_A_CHANGE = 64;
+
+    private static final int BYTES_A_READ = 1 << 20;
+
+    /** Two of a kind, so that one can wait for the disk, and a long one does not hold up all others. */
+    private static final int AT_ONCE = 2;
+
+    private static final long ASK_AGAIN_MICROS = 100_000;
+
+    /** A replica that lacks a listed file is not healthy, so the last gets a moment to finish its copy. */
+    private static final long STRAGGLER_MICROS = 200_000;
+
+    /** A rewrite that may still be listed, as long as this node leads in this term. */
+    private record Claim(TableValues values, Lane lane, long term, ValueFile.Name name) {
+        boolean isHeld() {
+            Replica replica = values.shard().replica();
+            return replica.isLeader() && replica.term() == term && values.claimOf(lane) == name.claim();
+        }
+
+        void requireHeld() {
+            if (!isHeld()) {
+                throw lost();
+            }
+        }
+
+        BraidException lost() {
+            return new BraidException(ErrorCode.NOT_LEADER, "Shard " + name.shard() + " has called off a compaction.");
+        }
+    }
+
+    /** How far the log has been read for a flush, and what that takes in memory. */
+    private record Progress(long through, long bytes) {}
+
+    private final NodeContext context;
+    private final ValueFolder folder;
+    private final ValueHandover handover;
+    private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
+    private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
+    private final long bytesAFlush;
+    private long bytesWritten;
+
+    Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover) {
+        this.handover = handover;
+        this.context = context;
+        this.folder = folder;
+        NodeConfig.Tuning tuning = context.config().tuning();
+        this.bytesAFlush = Math.min(
+                context.host().memory().pool(MemoryUse.LATEST_VALUES).limit() / 3,
+                (long) tuning.windowBytes() * tuning.windowsPerFile());
+        context.counters().add("latest_written_bytes_total", () -> bytesWritten);
+    }
+
+    static KeyTable newKeyTable(Host host) {
+        return new KeyTable(
+                (int) Math.min(
+                        MOST_KEYS, host.memory().pool(MemoryUse.LATEST_VALUES).limit() / POOL_BYTES_A_KEY),
+                host.loop().random().nextLong());
+    }
+
+    /** Puts the table's next changes from the log into a new file, as many as fit in memory. */
+    CompletableFuture<?> flush(TableValues values) {
+        return claim(values, Lane.FLUSH).thenCompose(claim -> {
+            long[] through = {values.through()};
+            List<Position> expired = new ArrayList<>();
+            LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
+            return inTurn(claim, () -> {
+                        List<Piece> pieces = new ArrayList<>();
+                        return readLog(claim, pieces).thenCompose(read -> {
+                            through[0] = read.through;
+                            return make(
+                                    claim,
+                                    values.files().isEmpty(),
+                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate),
+                                    expired);
+                        });
+                    })
+                    .thenCompose(made -> list(
+                            claim,
+                            made,
+                            listing -> withKeyless(listing, values, keyless.get())
+                                    .replacing(List.of(), made.orElse(null), through[0])
+                                    .withExpired(expired)))
+                    .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                            ? passTrimmed(claim)
+                            : CompletableFuture.failedFuture(error));
+        });
+    }
+
+    /** Makes one file of those that a policy chooses. */
+    CompletableFuture<?> merge(TableValues values, Lane lane, UnaryOperator<List<ValueFile>> policy) {
+        return claim(values, lane).thenCompose(claim -> {
+            List<ValueFile> inputs = policy.apply(values.files());
+            if (inputs.isEmpty()) {
+                return list(claim, Optional.empty(), listing -> listing);
+            }
+            boolean isOldest = inputs.size() == values.files().size();
+            List<Position> expired = new ArrayList<>();
+            return inTurn(
+                            claim,
+                            () -> make(
+                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired))
+                    .thenCompose(made -> list(
+                            claim,
+                            made,
+                            listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)
+                                    .withExpired(expired)));
+        });
+    }
+
+    /** The first record without a key since the operator's last acceptance decides which snapshots are refused. */
+    private Listing withKeyless(Listing listing, TableValues values, long stamp) {
+        if (stamp == Long.MAX_VALUE) {
+            return listing;
+        }
+        Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true, false);
+        return listing.with(listing.gap() == null ? found : found.union(listing.gap()));
+    }
+
+    private CompletableFuture<Claim> claim(TableValues values, Lane lane) {
+        long term = values.shard().replica().term();
+        return values.update(() -> values.toClaim(lane), context.loop())
+                .thenApply(stamp -> new Claim(
+                        values,
+                        lane,
+                        term,
+                        new ValueFile.Name(
+                                values.shard().id(),
+                                values.table(),
+                                stamp,
+                                context.loop().random().nextInt())));
+    }
+
+    private <T> CompletableFuture<T> inTurn(Claim claim, Supplier<CompletableFuture<T>> job) {
+        return limits.computeIfAbsent(claim.lane, lane -> new JobLimit(context.loop(), AT_ONCE))
+                .run(job);
+    }
+
+    /** It stops at the claim, since a snapshot that is reserved later may need any value that was replaced after that. */
+    private CompletableFuture<Progress> readLog(Claim claim, List<Piece> pieces) {
+        TableValues values = claim.values;
+        long end = claim.name.claim();
+        return Steps.repeat(
+                context.loop(),
+                new Progress(values.through(), 0),
+                read -> read.through >= end || read.bytes >= bytesAFlush,
+                read -> {
+                    claim.requireHeld();
+                    return values.shard()
+                            .logs()
+                            .read(values.partitions(), Position.endOf(read.through), end, (int)
+                                    Math.min(BYTES_A_READ, bytesAFlush))
+                            .thenApply(slice -> {
+                                pieces.addAll(slice.pieces());
+                                long bytes = slice.pieces().stream()
+                                        .mapToLong(piece -> piece.rawBytes() + (long) BYTES_A_CHANGE * piece.changes())
+                                        .sum();
+                                return new Progress(slice.through(), read.bytes + bytes);
+                            });
+                });
+    }
+
+    /** Makes a file, and adds to a list what has {@linkplain Rewrite#expired expired}. */
+    private CompletableFuture<Optional<ValueFile>> make(
+            Claim claim,
+            boolean isOldest,
+            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin,
+            List<Position> expired) {
+        claim.requireHeld();
+        Worker worker = workerOf(claim.lane);
+        KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
+        Rewrite.Target target = new Rewrite.Target(
+                context.host().disk(),
+                claim.name,
+                claim.values.points(),
+                isOldest,
+                claim.values.horizon(context.catalog()));
+        CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
+                .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
+                            claim.requireHeld();
+                            return worker.submit(rewrite::step);
+                        })
+                        .thenAccept(done -> expired.addAll(rewrite.expired()))
+                        .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
+        return folder.track(claim.name, worker, made, Optional::isPresent);
+    }
+
+    /** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
+    private CompletableFuture<Long> passTrimmed(Claim claim) {
+        TableValues values = claim.values;
+        return values.shard()
+                .logs()
+                .earliest(values.partitions())
+                .thenCompose(lost -> values.listing() != null || lost > ValueHandover.inheritedThrough(values.shard())
+                        ? noteGap(claim, lost)
+                        : inherit(claim, lost)
+                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                        ? noteGap(claim, lost)
+                                        : CompletableFuture.failedFuture(error)));
+    }
+
+    /** It takes no turn, since it holds little, and may wait for a flush of a predecessor on this node. */
+    private CompletableFuture<Long> inherit(Claim claim, long through) {
+        Worker worker = workerOf(Lane.MERGE);
+        ValueImport file = new ValueImport(context.host().disk(), claim.name);
+        CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
+            claim.requireHeld();
+            return worker.submit(() -> {
+                file.add(pieces);
+                return true;
+            });
+        });
+        return folder.track(
+                        claim.name,
+                        worker,
+                        fetched.thenCompose(legacy -> inheritAges(claim.values, legacy))
+                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
+                        Optional::isPresent)
+                .thenCompose(made -> list(
+                        claim,
+                        made,
+                        listing -> new Listing(
+                                        made.stream().toList(),
+                                        through,
+                                        listing.discarded(),
+                                        fetched.join().gap(),
+                                        List.of())
+                                .withExpired(fetched.join().expired())));
+    }
+
+    private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
+        return legacy.ages().equals(ValueAges.NONE)
+                ? CompletableFuture.completedFuture(null)
+                : values.update(() -> List.of(values.toSet(legacy.ages())), context.loop());
+    }
+
+    private Worker workerOf(Lane lane) {
+        return context.host().worker("latest-" + TableValues.nameOf(lane));
+    }
+
+    /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
+    private CompletableFuture<Long> noteGap(Claim claim, long lost) {
+        TableValues values = claim.values;
+        return lastChangesThrough(values, lost)
+                .thenCompose(expired -> list(claim, Optional.empty(), listing -> {
+                    boolean isAtStart = listing.through()
+                            == (listing.gap() == null
+                                    ? Stamps.NONE
+                                    : listing.gap().through());
+                    long accepted = !isAtStart
+                            ? Keeping.of(context.catalog(), values.table()).accepted()
+                            : listing.gap() == null ? 0 : listing.gap().accepted();
+                    boolean isFirst = isAtStart
+                            && listing.files().isEmpty()
+                            && (listing.gap() == null || !listing.gap().isLoss());
+                    return new Listing(
+                            listing.files(),
+                            Math.max(lost, listing.through()),
+                            listing.discarded(),
+                            new Gap(lost, accepted, false, !isFirst),
+                            isFirst ? expired : listing.expired());
+                }));
+    }
+
+    /** Returns where each partition of a pinned table was at a stamp. */
+    private CompletableFuture<List<Position>> lastChangesThrough(TableValues values, long stamp) {
+        Table table = context.catalog().table(values.table());
+        if (table == null || !table.pinned()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        long first = PartitionIds.of(table.id(), 0);
+        return values.shard()
+                .logs()
+                .countThrough(
+                        values.partitions(),
+                        stamp,
+                        LongStream.range(first + 1, first + Limits.STREAMS).toArray())
+                .thenApply(counts -> IntStream.range(0, counts.length)
+                        .filter(i -> counts[i] > 0)
+                        .mapToObj(i -> new Position(stamp, first + i, counts[i]))
+                        .toList());
+    }
+
+    private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {
+        TableValues values = claim.values;
+        CompletableFuture<Void> copied = new CompletableFuture<>();
+        made.ifPresentOrElse(
+                file -> {
+                    bytesWritten += file.bytes();
+                    spread(claim, file, new HashSet<>(Set.of(context.self())), new HashSet<>(), copied);
+                },
+                () -> copied.complete(null));
+        return copied.thenCompose(enough -> values.update(
+                () -> {
+                    if (!claim.isHeld() || !values.areKept(context.catalog())) {
+                        throw claim.lost();
+                    }
+                    Listing first = new Listing(
+                            List.of(),
+                            Stamps.NONE,
+                            Keeping.of(context.catalog(), values.table()).discarded(),
+                            null,
+                            List.of());
+                    return List.of(
+                            values.toSet(change.apply(Objects.requireNonNullElse(values.listing(), first))),
+                            values.toRelease(claim.lane, claim.name.claim()));
+                },
+                context.loop()));
+    }
+
+    /** Has the other replicas copy a file, until a majority of the voters have it, and of those that the shard is moving to. */
+    private void spread(
+            Claim claim, ValueFile file, Set<Integer> having, Set<Integer> asked, CompletableFuture<Void> copied) {
+        if (copied.isDone() || !claim.isHeld() || !folder.hasSound(file.name())) {
+            copied.completeExceptionally(claim.lost());
+            return;
+        }
+        Members members = claim.values.shard().replica().members();
+        for (int node : members.all()) {
+            if (!having.contains(node) && asked.add(node)) {
+                Futures.whenDone(
+                        context.loop(),
+                        context.peers().call(node, new CopyValueFile(file)),
+                        done -> {
+                            having.add(node);
+                            spread(claim, file, having, asked, copied);
+                        },
+                        refusal -> context.loop().schedule(ASK_AGAIN_MICROS, () -> {
+                            asked.remove(node);
+                            spread(claim, file, having, asked, copied);
+                        }));
+            }
+        }
+        Schema.Holding holding = context.catalog().get(Schema.HOLDING, claim.name.shard());
+        // A newcomer votes only once it has all that is listed, but it may have been found to before this file is.
+        boolean mayVoteSoon =
+                holding != null && holding.isMoving() && members.all().containsAll(holding.target());
+        if (isMajority(having, members.voters())
+                && (!mayVoteSoon || isMajority(having, requireNonNull(holding).target()))) {
+            if (members.voters().stream()
+                    .allMatch(node -> having.contains(node) || !context.peers().isReachable(node))) {
+                copied.complete(null);
+            } else {
+                context.loop().schedule(STRAGGLER_MICROS, () -> copied.complete(null));
+            }
+        }
+    }
+
+    private static boolean isMajority(Set<Integer> nodes, List<Integer> of) {
+        return 2 * of.stream().filter(nodes::contains).count() > of.size();
+    }
+}

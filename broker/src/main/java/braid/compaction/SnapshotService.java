@@ -1,0 +1,287 @@
+package braid.compaction;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.Keeping;
+import braid.catalog.RangeMove;
+import braid.compaction.CompactionProtocol.ExportValues;
+import braid.compaction.CompactionProtocol.Legacy;
+import braid.compaction.CompactionProtocol.ReadSnapshot;
+import braid.compaction.CompactionProtocol.RequireComplete;
+import braid.compaction.CompactionProtocol.ReserveSnapshot;
+import braid.compaction.CompactionProtocol.SnapshotReserved;
+import braid.compaction.CompactionProtocol.SnapshotRows;
+import braid.compaction.TableValues.Gap;
+import braid.compaction.TableValues.Listing;
+import braid.latest.SnapshotScan;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Lineage;
+import braid.model.PartitionIds;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.shard.Registers;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A shard leader's part in snapshots: it reserves their stamps, and reads their rows. */
+final class SnapshotService {
+    /** A snapshot's stamp is the highest of its shards', and may be this far ahead of each. */
+    private static final long RESERVED_STAMPS = Stamps.ofMillis(4_000);
+
+    private final NodeContext context;
+    private final Shards shards;
+
+    private final Compactor compactor;
+    private final ValueReader reader;
+
+    SnapshotService(NodeContext context, Shards shards, ValueReader reader, Compactor compactor) {
+        this.context = context;
+        this.shards = shards;
+        this.reader = reader;
+        this.compactor = compactor;
+    }
+
+    void start() {
+        shards.serve(ReserveSnapshot.class, this::reserve);
+        shards.serve(RequireComplete.class, this::requireComplete);
+        shards.serve(ReadSnapshot.class, this::read);
+        shards.serve(ExportValues.class, this::export);
+    }
+
+    private static BraidException notKept(String table) {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                "There is no snapshot of table '%s', since it keeps only the changes within its retention. See 'braid table set %1$s --keep latest'."
+                        .formatted(table));
+    }
+
+    private CompletableFuture<SnapshotReserved> reserve(Shard shard, ReserveSnapshot request) {
+        List<TableValues> tables = request.tables().stream()
+                .map(table -> new TableValues(shard, table))
+                .toList();
+        return Futures.all(tables.stream()
+                        .map(values -> requireWhole(values, Long.MAX_VALUE))
+                        .toList())
+                .thenCompose(whole -> shard.close(request.atLeast()))
+                .thenComposeAsync(
+                        closed -> toReserve(tables).isEmpty()
+                                ? completedFuture(closed)
+                                : tables.get(0).update(() -> toReserve(tables), context.loop()),
+                        context.loop())
+                .thenApply(from -> {
+                    // All shards flush at once, and not each when the reader comes to it.
+                    tables.forEach(values -> Futures.whenDone(
+                            context.loop(), compactor.flushThrough(values, from), done -> {}, refusal -> {}));
+                    return new SnapshotReserved(
+                            from,
+                            tables.stream()
+                                    .mapToLong(values -> values.points().endOfSpanAt(from))
+                                    .min()
+                                    .orElseThrow());
+                });
+    }
+
+    private static List<Registers.Put> toReserve(List<TableValues> tables) {
+        Shard shard = tables.get(0).shard();
+        long from = shard.closedStamp();
+        return tables.stream()
+                .filter(values -> values.points().endOfSpanAt(from) < from + RESERVED_STAMPS / 2)
+                .map(values -> values.toSet(values.points().with(from, shard.nextStamp() + RESERVED_STAMPS)))
+                .toList();
+    }
+
+    private CompletableFuture<Done> requireComplete(Shard shard, RequireComplete request) {
+        long point = request.stamp();
+        return (shard.closedStamp() >= point || shard.span().hasEnded() ? completedFuture(point) : shard.close(point))
+                .thenComposeAsync(
+                        closed -> {
+                            if (point > shard.span().end()) {
+                                throw shard.span().moved();
+                            }
+                            return Futures.all(request.tables().stream()
+                                    .map(table -> requireComplete(new TableValues(shard, table), point))
+                                    .toList());
+                        },
+                        context.loop())
+                .thenApply(all -> new Done());
+    }
+
+    /** Only a flush finds a record without a key. An ended shard that has given up its files has passed that on with them. */
+    private CompletableFuture<Void> requireComplete(TableValues values, long point) {
+        Listing listing = values.listing();
+        RangeMove move = values.shard().span().endedFor();
+        if (move != null && listing != null && listing.isReleased()) {
+            return Futures.all(move.successors().stream()
+                            .map(next -> context.leaders()
+                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point)))
+                            .toList())
+                    .thenRun(() -> {});
+        }
+        return reader.awaitFlush(values, point)
+                .thenRun(() -> {
+                    if (!values.reach(point)) {
+                        throw stillCompacting(values.shard());
+                    }
+                })
+                .thenCompose(flushed -> requireWhole(values, point));
+    }
+
+    private BraidException stillCompacting(Shard shard) {
+        BraidException full = shards.lackOfRoom(shard);
+        return full != null
+                ? full
+                : new BraidException(
+                        ErrorCode.BUSY,
+                        "Shard " + shard.id() + " is still compacting the changes that the snapshot needs.");
+    }
+
+    private CompletableFuture<SnapshotRows> read(Shard shard, ReadSnapshot request) {
+        long point = request.after().stamp();
+        if (shard.closedStamp() < point || Lineage.conflict(shard.marks().epochAt(point), request.epoch())) {
+            return Futures.refused(
+                    ErrorCode.UNAVAILABLE, "The log of shard " + shard.id() + " was replaced, or has another leader.");
+        }
+        TableValues values =
+                new TableValues(shard, PartitionIds.table(request.after().partition()));
+        requireReserved(values, point);
+
+        return reader.awaitFlush(values, point)
+                .thenCompose(waited -> requireWhole(values, point))
+                .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
+    }
+
+    /** An ended shard's values no longer change, so their stamp needs no reservation. */
+    private CompletableFuture<SnapshotRows> export(Shard shard, ExportValues request) {
+        long end = request.after().stamp();
+        TableValues values =
+                new TableValues(shard, PartitionIds.table(request.after().partition()));
+        return (mayExport(values, request) ? reader.awaitFlush(values, end) : completedFuture(false))
+                .thenCompose(waited -> reader.inTurn(() -> {
+                    if (!mayExport(values, request) || !values.reach(end)) {
+                        throw new BraidException(
+                                ErrorCode.BUSY, "Shard " + shard.id() + " cannot hand over its latest values yet.");
+                    }
+                    Listing listing = values.listing();
+                    if (listing != null && listing.isReleased()) {
+                        return completedFuture(new SnapshotRows(
+                                List.of(),
+                                null,
+                                new Legacy(
+                                        new Gap(
+                                                end,
+                                                Keeping.of(context.catalog(), values.table())
+                                                        .accepted()),
+                                        List.of(),
+                                        ValueAges.NONE)));
+                    }
+                    ValueAges ages = values.ages().through(end);
+                    Legacy legacy = listing == null
+                            ? new Legacy(null, List.of(), ages)
+                            : new Legacy(listing.gap(), listing.expired(), ages);
+                    return reader.read(
+                                    shard,
+                                    new SnapshotScan.Query(
+                                            values.files(),
+                                            request.after(),
+                                            request.endPartition(),
+                                            List.of(),
+                                            request.isOfLog()))
+                            .thenApply(rows -> new SnapshotRows(rows.pieces(), rows.reached(), legacy));
+                }));
+    }
+
+    private boolean mayExport(TableValues values, ExportValues request) {
+        Catalog catalog = context.catalog();
+        return values.shard().span().hasEnded()
+                && values.areKept(catalog)
+                && !values.areDiscarded(catalog)
+                && Keeping.of(catalog, values.table()).discarded() == request.discarded();
+    }
+
+    /** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
+    private CompletableFuture<SnapshotRows> scan(TableValues values, ReadSnapshot request) {
+        long point = request.after().stamp();
+        requireReserved(values, point);
+        if (!values.reach(point) || values.gapAt(point, context.catalog()) != null) {
+            throw stillCompacting(values.shard());
+        }
+        return reader.read(
+                values.shard(),
+                new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes()));
+    }
+
+    private void requireReserved(TableValues values, long point) {
+        if (!values.points().contains(point)) {
+            Listing listing = values.listing();
+            long givenUp = Math.max(
+                    values.trimmedThrough(),
+                    Keeping.of(context.catalog(), values.table()).discarded());
+            if (point >= givenUp
+                    && point > ValueHandover.inheritedThrough(values.shard())
+                    && (listing == null || !listing.isReleased())) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again."
+                                .formatted(context.catalog().dates().timeOf(point)));
+            }
+            throw new BraidException(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Cannot read on in the snapshot of %s: retention has passed that moment, or the table has given up its latest values."
+                            .formatted(context.catalog().dates().timeOf(point)));
+        }
+    }
+
+    /** Refuses if the table may lack keys at a stamp. It goes by this node's copy of the catalog only if that has no objection. */
+    private CompletableFuture<Void> requireWhole(TableValues values, long point) {
+        return checkWhole(values, point)
+                .exceptionallyCompose(
+                        error -> context.catalog().refresh().thenCompose(fresh -> checkWhole(values, point)));
+    }
+
+    private CompletableFuture<Void> checkWhole(TableValues values, long point) {
+        Catalog catalog = context.catalog();
+        if (values.areDiscarded(catalog)) {
+            return Futures.refused(
+                    ErrorCode.BUSY, "Shard " + values.shard().id() + " is deleting latest values that were given up.");
+        }
+        if (!values.areKept(catalog)) {
+            return CompletableFuture.failedFuture(notKept(values.nameIn(catalog)));
+        }
+        Gap gap = values.gapAt(point, catalog);
+        if (gap != null && gap.isKeyless()) {
+            return Futures.refused(
+                    ErrorCode.CONFLICT,
+                    ("A snapshot of table '%s' would be incomplete: it would lack a record without a key from %s, such as a TRUNCATE."
+                                    + " Delete or write the keys that it concerns, then run 'braid table set %1$s --keep latest --complete'.")
+                            .formatted(values.nameIn(catalog), catalog.dates().timeOf(gap.through())));
+        }
+        boolean mayHaveUnnotedGap =
+                values.listing() == null && Keeping.of(catalog, values.table()).accepted() == 0;
+        CompletableFuture<Long> lost = mayHaveUnnotedGap
+                ? values.shard()
+                        .logs()
+                        .earliest(values.partitions())
+                        .thenApply(last ->
+                                values.listing() == null && last > ValueHandover.inheritedThrough(values.shard())
+                                        ? last
+                                        : Stamps.NONE)
+                : completedFuture(gap == null ? Stamps.NONE : gap.through());
+        return lost.thenAccept(through -> {
+            if (through != Stamps.NONE) {
+
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        ("A snapshot of table '%s' would be incomplete: retention removed changes up to %s before their values were"
+                                        + " kept. Write every key again, then run 'braid table set %1$s --keep latest --complete'.")
+                                .formatted(
+                                        values.nameIn(catalog), catalog.dates().timeOf(through)));
+            }
+        });
+    }
+}

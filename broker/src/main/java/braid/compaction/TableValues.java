@@ -1,0 +1,379 @@
+package braid.compaction;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.DroppedTables;
+import braid.catalog.Keeping;
+import braid.catalog.Schema;
+import braid.compaction.CompactionProtocol.RequireValues;
+import braid.host.Loop;
+import braid.latest.Horizon;
+import braid.latest.SnapshotPoints;
+import braid.latest.ValueFile;
+import braid.link.Futures;
+import braid.model.CompactionRules;
+import braid.model.ErrorCode;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.peer.Peers;
+import braid.shard.Registers;
+import braid.shard.Shard;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica's registers say of one table's latest values. It reads them anew for each question. */
+public record TableValues(Shard shard, int table) {
+    private static final String PREFIX = "latest/";
+
+    /** The kinds of rewrite. One of each can be under way, so that a long merge holds up neither a trim nor a snapshot. */
+    enum Lane {
+        FLUSH,
+        MERGE,
+
+        /** Merges the files that are flushed during a merge, which could otherwise be hundreds. */
+        SECOND_MERGE
+    }
+
+    /**
+     * The files that count.
+     *
+     * @param files oldest first
+     * @param through the stamp up to which they have the table's changes
+     * @param discarded the {@link Keeping#discarded} after which they were begun
+     * @param gap set if changes were trimmed before they got here
+     * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it
+     */
+    public record Listing(
+            List<ValueFile> files,
+            long through,
+            long discarded,
+            @Nullable Gap gap,
+            List<Position> expired) {
+        /** Returns what an ended shard lists once its successors have taken over. It never compacts the table again. */
+        Listing released() {
+            return new Listing(List.of(), Long.MAX_VALUE, discarded, null, List.of());
+        }
+
+        Listing with(Gap newer) {
+            return new Listing(files, through, discarded, newer, expired);
+        }
+
+        Listing withExpired(List<Position> more) {
+            SortedMap<Long, Position> last = new TreeMap<>();
+            Stream.concat(expired.stream(), more.stream()).sorted().forEach(each -> last.put(each.partition(), each));
+            return new Listing(files, through, discarded, gap, List.copyOf(last.values()));
+        }
+
+        /** Returns the sequence number up to which a partition has expired, or 0. */
+        long startOf(long partition) {
+            return expired.stream()
+                    .filter(each -> each.partition() == partition)
+                    .mapToLong(Position::sequence)
+                    .findAny()
+                    .orElse(0);
+        }
+
+        boolean isReleased() {
+            return through == Long.MAX_VALUE;
+        }
+
+        /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
+        Listing replacing(List<ValueFile> old, @Nullable ValueFile made, long newThrough) {
+            List<ValueFile> all = new ArrayList<>(files);
+            int place = old.isEmpty() ? all.size() : all.indexOf(old.get(0));
+            all.subList(place, place + old.size()).clear();
+            if (made != null) {
+                all.add(place, made);
+            }
+            return new Listing(all, Math.max(through, newThrough), discarded, gap, expired);
+        }
+    }
+
+    /**
+     * Changes up to a stamp are missing. Snapshots are refused until {@link Keeping#accepted} is above {@code accepted}.
+     *
+     * @param isKeyless whether the stamp is instead that of the first record without a key. Such a record may concern any keys, as Debezium's TRUNCATE does
+     * @param isLoss whether values are missing that had been kept, so that a compacted topic cannot be read either
+     */
+    public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss) {
+        Gap(long through, long accepted) {
+            this(through, accepted, false, true);
+        }
+
+        /** Returns a gap that refuses every snapshot that either of two does. */
+        Gap union(Gap other) {
+            if (accepted != other.accepted) {
+                return accepted > other.accepted ? this : other; // The other has been accepted.
+            }
+            boolean areKeyless = isKeyless && other.isKeyless;
+            return new Gap(
+                    areKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
+                    accepted,
+                    areKeyless,
+                    isLoss || other.isLoss);
+        }
+    }
+
+    /** Returns the files that a replica will list once its whole log is applied. */
+    static List<ValueFile> loggedFilesIn(Shard shard) {
+        Map<String, Bytes> listings = new TreeMap<>();
+        shard.loggedRegisters(PREFIX).stream()
+                .filter(register -> register.key().endsWith("/files"))
+                .forEach(register -> listings.put(register.key(), requireNonNull(register.value())));
+        return listings.values().stream()
+                .flatMap(listing -> Records.decode(Listing.class, listing).files.stream())
+                .toList();
+    }
+
+    /** Returns the tables of which a shard has any such register. */
+    static SortedSet<Integer> tablesIn(Shard shard) {
+        return tablesOf(shard.registers().under(PREFIX));
+    }
+
+    /** Returns by table the stamp of its oldest snapshot that can still be read, if it has one. */
+    public static SortedMap<Integer, Long> oldestSnapshotsIn(Shard shard) {
+        SortedMap<Integer, Long> oldest = new TreeMap<>();
+        for (int table : tablesIn(shard)) {
+            TableValues values = new TableValues(shard, table);
+            values.points()
+                    .from(values.trimmedThrough())
+                    .spans()
+                    .forEach(span -> oldest.putIfAbsent(table, span.from()));
+        }
+        return oldest;
+    }
+
+    static SortedSet<Integer> tablesOf(List<Registers.Register> registers) {
+        SortedSet<Integer> tables = new TreeSet<>();
+        for (Registers.Register register : registers) {
+            String key = register.key();
+            if (key.startsWith(PREFIX)) {
+                tables.add(Integer.parseInt(key, PREFIX.length(), key.lastIndexOf('/'), 10));
+            }
+        }
+        return tables;
+    }
+
+    /** Completes if another replica of a shard that this node leads has all its latest values, and so may take a voter's place. */
+    public static CompletableFuture<?> requireAllOn(int node, Shard shard, Peers peers) {
+        long stamp = lastChangeIn(shard);
+        return stamp == Stamps.NONE ? completedFuture(null) : peers.call(node, new RequireValues(shard.id(), stamp));
+    }
+
+    private static long lastChangeIn(Shard shard) {
+        return shard.registers().under(PREFIX).stream()
+                .mapToLong(Registers.Register::stamp)
+                .max()
+                .orElse(Stamps.NONE);
+    }
+
+    /** Returns whether a shard can trim each table up to a stamp, and lose no latest value. */
+    public static boolean allowTrim(Shard shard, Catalog catalog, IntToLongFunction throughOfTable) {
+        return Stream.concat(tablesIn(shard).stream(), Keeping.tablesIn(catalog).stream())
+                .distinct()
+                .map(table -> new TableValues(shard, table))
+                .allMatch(values -> !values.areKept(catalog) || values.reach(throughOfTable.applyAsLong(values.table)));
+    }
+
+    String nameIn(Catalog catalog) {
+        Table known = catalog.table(table);
+        return known == null ? "number " + table : known.name();
+    }
+
+    PartitionSet partitions() {
+        return PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
+    }
+
+    @Nullable
+    Listing listing() {
+        return read(listedAt() == Stamps.NONE ? "released" : "files", Listing.class);
+    }
+
+    /** Returns the stamp of the entry that set the listing, or 0. */
+    long listedAt() {
+        return versionOf("files");
+    }
+
+    List<ValueFile> files() {
+        Listing listing = listing();
+        return listing == null ? List.of() : listing.files;
+    }
+
+    long through() {
+        Listing listing = listing();
+        return listing == null ? Stamps.NONE : listing.through;
+    }
+
+    SnapshotPoints points() {
+        return Objects.requireNonNullElse(read("points", SnapshotPoints.class), SnapshotPoints.NONE);
+    }
+
+    ValueAges ages() {
+        return Objects.requireNonNullElse(read("ages", ValueAges.class), ValueAges.NONE);
+    }
+
+    /** Returns the stamp of the entry that set the ages, or 0. */
+    long agedAt() {
+        return versionOf("ages");
+    }
+
+    /** Returns the rules of the table's topic, if that is compacted. */
+    @Nullable
+    CompactionRules compaction(Catalog catalog) {
+        CompactionRules rules = Keeping.of(catalog, table).compaction();
+        return rules == null ? null : rules.under(catalog.retentionMillis());
+    }
+
+    /** Returns what is to go for its age. Nothing is while a loss of the catalog's past may have undone a change of the rules. */
+    Horizon horizon(Catalog catalog) {
+        CompactionRules rules = compaction(catalog);
+        if (rules == null) {
+            return Horizon.OF_SNAPSHOTS;
+        }
+        return (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
+    }
+
+    /** Returns the stamp at or below which the log has trimmed the table. */
+    long trimmedThrough() {
+        return shard.logs().history().latest().trims().of(table);
+    }
+
+    /** Returns whether the files are known to have all of the table's changes up to a stamp. */
+    boolean reach(long stamp) {
+        return through() >= Math.min(stamp, shard.logs().lastStampOf(table));
+    }
+
+    /** Returns whether the table's changes go into files. They also do if the catalog has forgotten that it asked for that. */
+    boolean areKept(Catalog catalog) {
+        return Keeping.of(catalog, table).latest() || (listing() != null && !areDiscarded(catalog));
+    }
+
+    /** Returns whether an operator has given up the files that are listed, or dropped their table. */
+    boolean areDiscarded(Catalog catalog) {
+        Listing listing = listing();
+        return listing != null
+                && (Keeping.of(catalog, table).discarded() > listing.discarded
+                        || DroppedTables.in(catalog).contains(table));
+    }
+
+    @Nullable
+    Gap unacceptedGap(Catalog catalog) {
+        Listing listing = listing();
+        Gap gap = listing == null ? null : listing.gap;
+        return gap != null && Keeping.of(catalog, table).accepted() <= gap.accepted ? gap : null;
+    }
+
+    /** Returns what makes the snapshot of a stamp incomplete. A later record without a key follows it as an ordinary change. */
+    @Nullable
+    Gap gapAt(long point, Catalog catalog) {
+        Gap gap = unacceptedGap(catalog);
+        return gap != null && gap.isKeyless && gap.through > point ? null : gap;
+    }
+
+    /** Returns the stamp that names the file which a lane may still list, or 0. */
+    long claimOf(Lane lane) {
+        return versionOf(nameOf(lane));
+    }
+
+    /** Returns whether a file is sure not to be listed, now or later. */
+    boolean isObsolete(ValueFile.Name name) {
+        return name.claim() <= shard.closedStamp()
+                && Arrays.stream(Lane.values()).noneMatch(lane -> claimOf(lane) == name.claim())
+                && files().stream().noneMatch(file -> file.name().equals(name));
+    }
+
+    /** Announces a file, calls off the lane's last one, and gives up the snapshots whose stamps retention has passed. */
+    List<Registers.Put> toClaim(Lane lane) {
+        Registers.Put claim = new Registers.Put(keyOf(nameOf(lane)), Registers.Put.ANY, Bytes.utf8("claimed"));
+        SnapshotPoints left = points().from(trimmedThrough());
+        return left.equals(points()) ? List.of(claim) : List.of(claim, toSet(left));
+    }
+
+    Registers.Put toRelease(Lane lane, long claim) {
+        return new Registers.Put(keyOf(nameOf(lane)), claim, null);
+    }
+
+    Registers.Put toSet(Listing listing) {
+        return new Registers.Put(keyOf("files"), versionOf("files"), Records.encode(Listing.class, listing));
+    }
+
+    /** Gives up the files and snapshots of an ended shard. */
+    List<Registers.Put> toPassOn(Listing listing) {
+        return List.of(
+                toUnlist(),
+                new Registers.Put(
+                        keyOf("released"), Registers.Put.ANY, Records.encode(Listing.class, listing.released())),
+                toSet(SnapshotPoints.NONE),
+                toRelease(Lane.FLUSH, Registers.Put.ANY),
+                toRelease(Lane.MERGE, Registers.Put.ANY),
+                toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
+    }
+
+    Registers.Put toUnlist() {
+        return new Registers.Put(keyOf("files"), versionOf("files"), null);
+    }
+
+    Registers.Put toSet(SnapshotPoints points) {
+        return new Registers.Put(keyOf("points"), versionOf("points"), Records.encode(SnapshotPoints.class, points));
+    }
+
+    Registers.Put toSet(ValueAges ages) {
+        return new Registers.Put(keyOf("ages"), agedAt(), Records.encode(ValueAges.class, ages));
+    }
+
+    List<Registers.Put> toRemoveAll() {
+        return shard.registers().under(keyOf("")).stream()
+                .map(register -> new Registers.Put(register.key(), register.stamp(), null))
+                .toList();
+    }
+
+    /** Commits puts that are made from the registers, and makes them anew if those have changed meanwhile. */
+    CompletableFuture<Long> update(Supplier<List<Registers.Put>> puts, Loop loop) {
+        return completedFuture(puts)
+                .thenCompose(anew -> shard.update(anew.get()))
+                .exceptionallyComposeAsync(
+                        error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
+                                ? update(puts, loop)
+                                : CompletableFuture.failedFuture(error),
+                        loop)
+                .thenApplyAsync(stamp -> stamp, loop); // What follows must not run in the midst of applying the entry.
+    }
+
+    private <T> @Nullable T read(String name, Class<T> type) {
+        Registers.Register register = shard.registers().get(keyOf(name));
+        return register == null ? null : Records.decode(type, requireNonNull(register.value()));
+    }
+
+    private long versionOf(String name) {
+        Registers.Register register = shard.registers().get(keyOf(name));
+        return register == null ? Registers.Put.ABSENT : register.stamp();
+    }
+
+    private String keyOf(String name) {
+        return PREFIX + table + "/" + name;
+    }
+
+    static String nameOf(Lane lane) {
+        return lane.name().toLowerCase(Locale.ROOT);
+    }
+}

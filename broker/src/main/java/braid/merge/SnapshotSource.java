@@ -1,0 +1,208 @@
+package braid.merge;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.HandOffIndexes;
+import braid.compaction.CompactionProtocol.ReadSnapshot;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ChangeDates;
+import braid.model.Feed;
+import braid.model.Lineage;
+import braid.model.Page;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.model.ShardMap;
+import braid.model.View;
+import braid.peer.NodeContext;
+import braid.shard.MoveProtocol;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of a view's snapshot. All its rows have the snapshot's stamp, and so follow each other by partition and sequence
+ * number: there is nothing to merge, and it asks one shard after another. Its last page reaches the end of that stamp, where its
+ * subscribers become ordinary ones and leave.
+ */
+final class SnapshotSource implements PageSource {
+    /** Neighbouring partitions of one table in one shard. */
+    private record Range(int shard, long from, long end) {}
+
+    private final NodeContext context;
+    private final HandOffIndexes handOffs;
+    private final CompleteSnapshots complete;
+    private final View view;
+    private final long point;
+    private final Sink sink;
+    private final ArrayDeque<Range> unread = new ArrayDeque<>();
+    private final Map<Integer, Integer> epochs = new HashMap<>();
+    private List<String> prefixes = List.of();
+    private Position position;
+    private Lineage lineage;
+    private long credit = WINDOW_BYTES;
+    private boolean asking = true;
+    private @Nullable BraidException refusal;
+    private boolean answered;
+    private boolean closed;
+
+    SnapshotSource(
+            NodeContext context,
+            HandOffIndexes handOffs,
+            CompleteSnapshots complete,
+            View view,
+            Position after,
+            Lineage lineage,
+            Sink sink) {
+        this.context = context;
+        this.handOffs = handOffs;
+        this.complete = complete;
+        this.view = view;
+        this.point = lineage.snapshotStamp();
+        this.position = after;
+        this.lineage = lineage;
+        this.sink = sink;
+    }
+
+    /** Only the present catalog is sure to have the layout of the snapshot's stamp. */
+    @Override
+    public void open() {
+        Catalog catalog = context.catalog();
+        CompletableFuture<Void> current = view.followsLayouts() ? catalog.refresh() : completedFuture(null);
+        whenAnswered(
+                current.thenComposeAsync(fresh -> catalog.requireFeed(view.feed()), context.loop())
+                        .thenCompose(feed -> context.leaders().acrossMoves(map -> plan(feed, map))),
+                epoch -> lineage = lineage.withEpoch(epoch));
+    }
+
+    @Override
+    public void release(int weight) {
+        credit += weight;
+        goOn();
+    }
+
+    @Override
+    public long fetchedBytes() {
+        return WINDOW_BYTES - credit;
+    }
+
+    @Override
+    public void await(long stamp) {
+        // Every step of progress is a page anyway.
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
+    private CompletableFuture<Integer> plan(Feed feed, ShardMap map) {
+        if (view.followsLayouts() && point <= feed.horizonOf(view.stream())) {
+            throw feed.behindHorizon(view.stream(), context.catalog().dates());
+        }
+        prefixes = feed.prefixes();
+        unread.clear();
+        epochs.clear();
+        List<Range> ranges = new ArrayList<>();
+        List<CompletableFuture<Void>> asked = new ArrayList<>();
+        view.partitionsAt(feed, map, point).forEach((shard, partitions) -> {
+            long[] bounds = partitions.bounds();
+            for (int i = 0; i < bounds.length; i += 2) {
+                ranges.add(new Range(shard, bounds[i], bounds[i + 1]));
+            }
+            asked.add(context.leaders()
+                    .call(new MoveProtocol.ReadCursorEpoch(shard, point, point))
+                    .thenAccept(epoch ->
+                            epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
+        });
+        ranges.stream()
+                .filter(range -> position.isBefore(point, range.end, 0))
+                .sorted(Comparator.comparingLong(Range::from))
+                .forEach(unread::add);
+        return Futures.all(asked)
+                .thenCompose(closed -> complete.require(feed, map, point))
+                .thenApply(all -> view.epochAt(
+                        handOffs.of(feed),
+                        Position.endOf(point),
+                        Lineage.sum(epochs.values().stream().mapToInt(id -> id).toArray())));
+    }
+
+    private void goOn() {
+        if (refusal != null && !asking) {
+            failOnceDrained(refusal);
+            return;
+        }
+        if (asking || closed || credit <= 0) {
+            return;
+        }
+        asking = true;
+        Range range = unread.peek();
+        if (range == null) {
+            context.loop().execute(() -> emit(Position.endOf(point), List.of()));
+            return;
+        }
+        Position after = position.isBefore(point, range.from, 0) ? new Position(point, range.from, 0) : position;
+        ReadSnapshot request =
+                new ReadSnapshot(range.shard, requireNonNull(epochs.get(range.shard)), after, range.end, prefixes);
+        whenAnswered(context.leaders().call(request), rows -> {
+            Position reached = rows.reached();
+            if (reached == null) {
+                unread.remove();
+            }
+            emit(reached == null ? new Position(point, range.end, 0) : reached, rows.pieces());
+        });
+    }
+
+    private <T> void whenAnswered(CompletableFuture<T> answer, Consumer<T> use) {
+        Futures.whenDone(
+                context.loop(),
+                answer,
+                value -> {
+                    use.accept(value);
+                    asking = false;
+                    goOn();
+                },
+                why -> {
+                    refusal = why;
+                    asking = false;
+                    goOn();
+                });
+    }
+
+    /** It waits until the pages are taken. A subscriber that is still being checked would begin anew, again and again. */
+    private void failOnceDrained(BraidException why) {
+        if (why.isRetryable() || credit >= WINDOW_BYTES) {
+            asking = true;
+            context.loop().execute(() -> {
+                if (!closed) {
+                    close();
+                    sink.onFailed(why);
+                }
+            });
+        }
+    }
+
+    /** The start is confirmed only once a shard has served from it, so that no reader takes an expired cursor for sound. */
+    private void emit(Position to, List<Piece> pieces) {
+        if (!closed && !answered && position.stamp() == point) {
+            sink.onPage(Page.at(position, lineage));
+        }
+        answered = true;
+        if (!closed) {
+            Page page = Page.of(position, to, lineage, pieces)
+                    .datedBy(new ChangeDates(context.catalog().dates().shifts(), List.of()));
+            position = to;
+            credit -= page.weight();
+            sink.onPage(page);
+        }
+    }
+}

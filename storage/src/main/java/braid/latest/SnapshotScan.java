@@ -1,0 +1,154 @@
+package braid.latest;
+
+import braid.host.Disk;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads tables as of a stamp from their files, a part at a time. It remembers where recent reads ended, so that the next need
+ * not find its place again. It belongs to one worker.
+ */
+public final class SnapshotScan {
+    /** Bounds the time of a read that wants few of the rows. */
+    private static final int MOST_ROWS_A_READ = 1 << 16;
+
+    /** A read that is not resumed within so many others is taken for abandoned. */
+    private static final int PATIENCE_READS = 64;
+
+    /**
+     * The rows of a table's files that follow a position and come before a partition, as of that position's stamp.
+     *
+     * @param prefixes if not empty, only keys that start with one of these are wanted
+     * @param isOfLog whether the rows are wanted as a compacted log: with the deletes, and each with its own stamp
+     */
+    public record Query(
+            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
+        public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {
+            this(files, after, endPartition, prefixes, false);
+        }
+    }
+
+    /**
+     * Some rows. Those of a snapshot all have the query's stamp, and those of a log are all of one partition.
+     *
+     * @param reached where the next read begins, or null if nothing is left
+     */
+    public record Found(List<Piece> pieces, @Nullable Position reached) {}
+
+    private record Paused(ResolvedRows rows, long atRead) {}
+
+    private final Disk disk;
+    private final KeyTable table;
+    private final long mostHeldBytes;
+    private final Map<Query, Paused> paused = new LinkedHashMap<>();
+    private final ByteWriter body = new ByteWriter();
+    private long heldBytes;
+    private long reads;
+
+    public SnapshotScan(Disk disk, KeyTable table, long mostHeldBytes) {
+        this.disk = disk;
+        this.table = table;
+        this.mostHeldBytes = mostHeldBytes;
+    }
+
+    /** Reads about so many bytes of changes, or throws {@link DamagedValuesException}. */
+    public Found read(Query query, int maxBytes) {
+        if (query.files.isEmpty()) {
+            return new Found(List.of(), null);
+        }
+        ResolvedRows rows = resume(query);
+        List<Bytes> prefixes = query.prefixes.stream().map(Bytes::utf8).toList();
+        long point = query.after.stamp();
+        long partition = 0;
+        long sequence = 0;
+        Piece.Builder piece = new Piece.Builder(maxBytes / 16);
+        body.clear();
+        for (int seen = 0; rows.hasRow() && body.size() < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
+            Rows row = rows.row();
+            if (query.isOfLog && seen > 0 && row.partition != partition) {
+                break;
+            }
+            partition = row.partition;
+            sequence = row.sequence;
+            if (query.isOfLog && row.stamp > point && partition + 1 == query.endPartition) {
+                return new Found(piecesOf(piece), null);
+            }
+            if (point < rows.until()
+                    && row.stamp <= point
+                    && (query.isOfLog || !row.isDelete)
+                    && hasPrefix(row, prefixes)) {
+                int start = body.size();
+                row.writeKey(body);
+                row.writeSections(body);
+                piece.add(query.isOfLog ? row.stamp : point, partition, sequence, 1, body.size() - start);
+            }
+        }
+        List<Piece> pieces = piecesOf(piece);
+        if (!rows.hasRow()) {
+            return new Found(pieces, null);
+        }
+        Position reached = new Position(point, partition, sequence);
+        pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog), rows);
+        return new Found(pieces, reached);
+    }
+
+    /** Returns the sequence number of a partition's last row up to a stamp, or 0. It reads no values. */
+    public long lastSequenceThrough(List<ValueFile> files, long partition, long stamp) {
+        long last = 0;
+        for (int i = files.size() - 1; i >= 0 && last == 0; i--) {
+            Rows row = FileRows.of(disk, files.get(i)).after(partition, 0);
+            for (; row.partition == partition && row.stamp <= stamp; row.next()) {
+                last = row.sequence;
+            }
+        }
+        return last;
+    }
+
+    private List<Piece> piecesOf(Piece.Builder piece) {
+        return body.size() == 0 ? List.of() : List.of(piece.build(body.view()).compressedForSending());
+    }
+
+    private ResolvedRows resume(Query query) {
+        reads++;
+        Paused earlier = paused.remove(query);
+        if (earlier == null) {
+            return new ResolvedRows(
+                    FileRows.of(disk, query.files),
+                    table,
+                    query.after.partition(),
+                    query.after.sequence(),
+                    query.endPartition);
+        }
+        heldBytes -= earlier.rows.heldBytes();
+        return earlier.rows;
+    }
+
+    /** Readers take turns. If each put out the one that has waited longest, none would ever find its place again. */
+    private void pause(Query next, ResolvedRows rows) {
+        long bytes = rows.heldBytes();
+        for (Iterator<Paused> oldest = paused.values().iterator();
+                heldBytes + bytes > mostHeldBytes && oldest.hasNext();
+                oldest.remove()) {
+            Paused other = oldest.next();
+            if (reads - other.atRead < PATIENCE_READS) {
+                return;
+            }
+            heldBytes -= other.rows.heldBytes();
+        }
+        if (paused.putIfAbsent(next, new Paused(rows, reads)) == null) {
+            heldBytes += bytes;
+        }
+    }
+
+    private static boolean hasPrefix(Rows row, List<Bytes> prefixes) {
+        return prefixes.isEmpty()
+                || prefixes.stream().anyMatch(new Bytes(row.keyArray, row.keyOffset, row.keyLength)::startsWith);
+    }
+}
