@@ -625,7 +625,7 @@ public final class CatalogCopy implements Catalog {
                 countDrop();
             }
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
-        } else if (Stream.of(Schema.SETTINGS, RetentionRules.OF_TABLE, DroppedTables.KIND)
+        } else if (Stream.of(Schema.SETTINGS, RetentionRules.OF_TABLE, DroppedTables.KIND, Keeping.KIND)
                 .anyMatch(kind -> key.startsWith(kind.prefix()))) {
             rules = null;
             droppedTables = null;

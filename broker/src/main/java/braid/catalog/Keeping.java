@@ -1,6 +1,7 @@
 package braid.catalog;
 
-import braid.model.CompactionRules;
+import braid.model.ErrorCode;
+import braid.model.BraidException;
 import braid.model.Feed;
 import java.util.List;
 import java.util.Map;
@@ -13,26 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param changed of the last request
  * @param discarded of the last that gave the values up. Only that deletes them: a catalog that has lost this record does not
  * @param accepted of the last that took the values for the whole table, though changes had been trimmed before they were kept
- * @param compaction set if its topic is compacted
  */
 public record Keeping(
         int table,
         boolean latest,
         long changed,
         long discarded,
-        long accepted,
-        @Nullable CompactionRules compaction) {
+        long accepted) {
     /** By table id. A table that has never kept its latest values has none. */
     public static final Kind<Keeping> KIND = new Kind<>("keep/", Keeping.class);
 
     public static Keeping of(Catalog catalog, int table) {
         Keeping recorded = catalog.get(KIND, table);
-        return recorded == null ? none(table) : recorded;
+        return recorded == null ? new Keeping(table, false, 0, 0, 0) : recorded;
     }
 
-    public static Keeping none(int table) {
-        return new Keeping(table, false, 0, 0, 0, null);
-    }
+
 
     /** Returns the ids of the tables that keep their latest values. */
     public static List<Integer> tablesIn(Catalog catalog) {
@@ -42,24 +39,20 @@ public record Keeping(
                 .toList();
     }
 
-    /** Returns the records of the tables that keep their latest values. */
-    public static Map<Integer, Keeping> byTable(Catalog catalog) {
-        return catalog.all(KIND, "").stream()
-                .filter(Keeping::latest)
-                .collect(Collectors.toUnmodifiableMap(Keeping::table, each -> each));
+
+
+
+
+/** Makes a snapshot the remedy for an expired cursor, if the feed has one. */
+    public static BraidException withRemedy(BraidException reason, Catalog catalog, Feed feed) {
+        return reason.code() != ErrorCode.CURSOR_EXPIRED
+                        || !feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest)
+                ? reason
+                : new BraidException(
+                        reason.code(),
+                        reason.getMessage().replace(" Reload your copy, then read from earliest.", "")
+                                + " Empty your copy, then read from snapshot, or move the group there with 'braid group seek --to snapshot'.");
     }
 
-    /** Returns whether Kafka's consumers of a feed read latest values where its history is gone. */
-    public static boolean isCompacted(Catalog catalog, Feed feed) {
-        return feed.isTable() && of(catalog, feed.id()).compaction != null;
-    }
 
-    public static boolean hasSnapshots(Catalog catalog, Feed feed) {
-        return feed.tables().stream().allMatch(table -> of(catalog, table.id()).latest);
-    }
-
-    /** Returns a number that two copies of the catalog share if they agree on what all tables keep. */
-    public static long digestOf(Catalog catalog) {
-        return catalog.all(KIND, "").stream().mapToLong(Keeping::changed).sum();
-    }
 }

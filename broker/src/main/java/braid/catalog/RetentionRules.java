@@ -39,7 +39,10 @@ public final class RetentionRules {
             byTable.put(rule.table, rule.retention);
             mixed = mix(mix(mix(mixed, rule.table), rule.retention.millis()), rule.retention.bytes());
         }
-        this.digest = mixed;
+        for (Keeping keeping : catalog.all(Keeping.KIND, "")) {
+mixed = mix(mix(mixed, keeping.table()), keeping.changed());
+}
+this.digest = mixed;
         this.retentions = LongStream.concat(
                         LongStream.of(cluster.retentionMillis()),
                         byTable.keySet().stream().mapToLong(this::millisOf))
@@ -78,7 +81,7 @@ public final class RetentionRules {
         return dropped;
     }
 
-    /** Returns a number that tells whether two nodes have the same rules for tables, and know of the same drops. */
+    /** Returns a number that tells whether two nodes have the same rules for tables and their latest values, and know of the same drops. */
     public long digest() {
         return digest;
     }

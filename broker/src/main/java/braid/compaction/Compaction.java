@@ -14,14 +14,14 @@ public final class Compaction {
 
     /** Call it once the journal has been replayed. Blocks. */
     public static void start(NodeContext context, Shards shards) throws IOException {
-        ValueFolder folder = new ValueFolder(context.host());
+        ValueFolder folder = new ValueFolder(context.loop(), shards.storage());
         ValueCopier copier = new ValueCopier(context, shards, folder);
         ValueReconciler reconciler = new ValueReconciler(context, shards, folder, copier);
         ValueScrub scrub = new ValueScrub(context.loop(), copier, () -> listedIn(shards));
         Compactor compactor = new Compactor(context, shards, folder);
         ValueReader reader = new ValueReader(context, shards, folder, compactor);
         new SnapshotService(context, shards, reader, compactor).start();
-        ValueLogService.start(context.catalog(), shards, reader);
+        
         context.loop().every(ROUND_MICROS, () -> {
             reconciler.round();
             scrub.round();

@@ -1,12 +1,11 @@
 package braid.compaction;
 
+import braid.catalog.RetentionRules;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
-import braid.catalog.RangeMove;
 import braid.compaction.CompactionProtocol.ListValueTroubles;
-import braid.compaction.CompactionProtocol.ReadImportState;
 import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.compaction.CompactionProtocol.ValueTroubles;
 import braid.compaction.TableValues.Lane;
@@ -44,13 +43,10 @@ final class Compactor {
     /** A merge leaves this many windows of room for writes. */
     private static final int SPARE_WINDOWS = 64;
 
-    /** How often an ended shard asks whether it can give up its files. */
-    private static final long ASK_SUCCESSORS_MICROS = 10_000_000;
-
     private static final long STALLED_MICROS = 60_000_000;
 
     /** All that can make work for a table that had none. */
-    private record Trigger(long term, long openStart, TableStamps trims, long keeping, long period) {}
+    private record Trigger(long term, long openStart, TableStamps trims, long rules) {}
 
     private record Job(TableValues values, Lane lane) {}
 
@@ -59,9 +55,9 @@ final class Compactor {
     private final NodeContext context;
     private final Shards shards;
     private final ValueFolder folder;
-    private final ValueHandover handover;
+    
     private final Rewriter rewriter;
-    private final ValueAging aging;
+    
     private final Map<Shard, Trigger> seen = new HashMap<>();
     private final Set<TableValues> due = new LinkedHashSet<>();
     private final Map<Job, CompletableFuture<?>> running = new HashMap<>();
@@ -72,21 +68,16 @@ final class Compactor {
     /** The inputs of the merges that are under way. */
     private final Map<Job, List<ValueFile>> merging = new HashMap<>();
 
-    private boolean hasCatalogChanged = true;
-    private long keeping;
+    
 
     Compactor(NodeContext context, Shards shards, ValueFolder folder) {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
-        this.handover = new ValueHandover(context.loop(), context.catalog(), context.leaders());
-        this.rewriter = new Rewriter(context, folder, handover);
-        this.aging = new ValueAging(context, this::isLed);
-        shards.serve(
-                ReadImportState.class, (shard, read) -> ValueHandover.stateOf(new TableValues(shard, read.table())));
-        context.dispatcher()
+        this.rewriter = new Rewriter(context, folder);
+context.dispatcher()
                 .serve(ListValueTroubles.class, (link, list) -> completedFuture(new ValueTroubles(troubles())));
-        context.catalog().onChange(() -> hasCatalogChanged = true);
+        
         shards.observe(new Shards.Observer() {
             @Override
             public void onRegisters(Shard shard, List<Registers.Register> changed) {
@@ -96,10 +87,6 @@ final class Compactor {
     }
 
     void round() {
-        if (hasCatalogChanged) {
-            hasCatalogChanged = false;
-            keeping = Keeping.digestOf(context.catalog());
-        }
         seen.keySet().removeIf(shard -> !isLed(shard));
         incomplete.removeIf(values -> !isLed(values.shard()));
         nextErasureAt.values().removeIf(at -> at <= context.loop().nowMicros());
@@ -107,7 +94,7 @@ final class Compactor {
         List<TableValues> tables = List.copyOf(due);
         due.clear();
         tables.forEach(this::review);
-        aging.round();
+        
         stalls.keySet().retainAll(running.keySet()); // The others were not tried again.
     }
 
@@ -145,13 +132,9 @@ final class Compactor {
 
     private void lookForWork(Shard shard) {
         Manifest history = shard.logs().history().latest();
-        Trigger now = new Trigger(
-                shard.replica().term(),
-                history.openStart(),
-                history.trims(),
-                keeping,
-                shard.span().hasEnded() ? context.loop().nowMicros() / ASK_SUCCESSORS_MICROS : 0);
-        if (!now.equals(seen.put(shard, now))) {
+        RetentionRules rules = context.catalog().rules();
+Trigger now = new Trigger(shard.replica().term(), history.openStart(), history.trims(), rules == null ? 0 : rules.digest());
+if (!now.equals(seen.put(shard, now))) {
             Stream.concat(TableValues.tablesIn(shard).stream(), Keeping.tablesIn(context.catalog()).stream())
                     .forEach(table -> due.add(new TableValues(shard, table)));
         }
@@ -161,7 +144,7 @@ final class Compactor {
         if (!isLed(values.shard())) {
             return;
         }
-        aging.review(values);
+        
         incomplete.remove(values);
         if (values.unacceptedGap(context.catalog()) != null) {
             incomplete.add(values);
@@ -170,16 +153,9 @@ final class Compactor {
             start(values, Lane.FLUSH, () -> values.shard().update(values.toRemoveAll()));
             return;
         }
-        RangeMove move = values.shard().span().endedFor();
-        TableValues.Listing listing = values.listing();
         if (values.areKept(context.catalog())
                 && !values.reach(values.shard().logs().history().latest().openStart())) {
             var unused = flush(values);
-        } else if (move != null
-                && listing != null
-                && !listing.isReleased()
-                && values.claimOf(Lane.FLUSH) == Stamps.NONE) {
-            Futures.whenDone(context.loop(), handover.releaseIfDue(values, move), released -> {}, refusal -> {});
         } else {
             releaseIfAbandoned(values, Lane.FLUSH);
         }
@@ -204,7 +180,7 @@ final class Compactor {
             return List.of();
         }
         return !nextErasureAt.containsKey(values)
-                        && MergePolicy.isErasureDue(files, values.trimmedThrough(), values.horizon(context.catalog()))
+                        && MergePolicy.isErasureDue(files, values.trimmedThrough())
                 ? files
                 : MergePolicy.bySize(files);
     }
@@ -225,17 +201,13 @@ final class Compactor {
                 + (long) SPARE_WINDOWS * context.config().tuning().windowBytes();
         long began = context.loop().nowMicros();
         return folder.worker()
-                .submit(context.host().disk()::freeBytes)
+                .submit(folder.disk()::freeBytes)
                 .thenAccept(free -> {
                     if (free < room) {
                         throw new BraidException(ErrorCode.DISK_FULL, "There is no room to rewrite the files.");
                     }
                 })
-                // A copy of the catalog that is behind may have shorter times than the topic has now.
-                .thenCompose(enough -> values.compaction(context.catalog()) == null
-                        ? completedFuture(null)
-                        : context.catalog().refresh())
-                .thenCompose(current -> rewriter.merge(values, lane, files -> {
+                .thenCompose(enough -> rewriter.merge(values, lane, files -> {
                     List<ValueFile> chosen = toMerge(values, lane, files);
                     merging.put(new Job(values, lane), chosen);
                     return chosen;

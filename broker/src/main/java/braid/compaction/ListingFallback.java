@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.model.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
@@ -82,7 +83,7 @@ final class ListingFallback {
         CompletableFuture<?> done = Futures.all(replica.members().voters().stream()
                         .map(node -> context.peers().call(node, new FindFallback(file.name())))
                         .toList())
-                .thenCombine(values.shard().logs().earliest(values.partitions()), (answers, trimmed) -> {
+                .thenCombine(values.lastTrimmed(), (answers, trimmed) -> {
                     if (values.listedAt() != listedAt) {
                         throw new BraidException(ErrorCode.CONFLICT, "Other files are listed by now.");
                     }
@@ -112,7 +113,7 @@ final class ListingFallback {
                 .map(NotedListing::listing)
                 .filter(earlier -> earlier.discarded() == lost.discarded())
                 .max(Comparator.comparingLong(Listing::through))
-                .or(() -> trimmed <= ValueHandover.inheritedThrough(values.shard())
+                .or(() -> trimmed == Stamps.NONE
                         ? Optional.empty()
                         : Optional.of(new Listing(
                                 lost.files().stream()
@@ -123,8 +124,7 @@ final class ListingFallback {
                                 new Gap(
                                         lost.through(),
                                         Keeping.of(context.catalog(), values.table())
-                                                .accepted()),
-                                lost.expired())));
+                                                .accepted()))));
     }
 
     private List<ValueFile> here(Listing listing) {

@@ -1,22 +1,20 @@
 package braid.compaction;
 
+import braid.host.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.CopyValueFile;
-import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.TableValues.Gap;
 import braid.compaction.TableValues.Lane;
 import braid.compaction.TableValues.Listing;
 import braid.config.NodeConfig;
 import braid.host.Host;
-import braid.host.MemoryUse;
 import braid.host.Worker;
 import braid.latest.KeyTable;
 import braid.latest.Rewrite;
 import braid.latest.ValueFile;
-import braid.latest.ValueImport;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -50,7 +48,7 @@ import java.util.stream.LongStream;
  * it, and lists it by a second entry. A rewrite that is cut short leaves nothing: a later claim makes its file obsolete.
  */
 final class Rewriter {
-    private static final int POOL_BYTES_A_KEY = 256;
+    private static final int SHARE_BYTES_A_KEY = 256;
     private static final int MOST_KEYS = 1 << 20;
 
     /** What a change takes in memory beyond its bytes, while a part of the log is sorted. */
@@ -89,27 +87,22 @@ final class Rewriter {
 
     private final NodeContext context;
     private final ValueFolder folder;
-    private final ValueHandover handover;
+    
     private final Map<Lane, JobLimit> limits = new EnumMap<>(Lane.class);
     private final Map<Lane, KeyTable> keyTables = new EnumMap<>(Lane.class);
-    private final long bytesAFlush;
+    
     private long bytesWritten;
 
-    Rewriter(NodeContext context, ValueFolder folder, ValueHandover handover) {
-        this.handover = handover;
+    Rewriter(NodeContext context, ValueFolder folder) {
         this.context = context;
         this.folder = folder;
-        NodeConfig.Tuning tuning = context.config().tuning();
-        this.bytesAFlush = Math.min(
-                context.host().memory().pool(MemoryUse.LATEST_VALUES).limit() / 3,
-                (long) tuning.windowBytes() * tuning.windowsPerFile());
         context.counters().add("latest_written_bytes_total", () -> bytesWritten);
     }
 
     static KeyTable newKeyTable(Host host) {
         return new KeyTable(
                 (int) Math.min(
-                        MOST_KEYS, host.memory().pool(MemoryUse.LATEST_VALUES).limit() / POOL_BYTES_A_KEY),
+                        MOST_KEYS, HeapShare.LATEST_VALUES.ampleOf(host) / SHARE_BYTES_A_KEY),
                 host.loop().random().nextLong());
     }
 
@@ -117,7 +110,7 @@ final class Rewriter {
     CompletableFuture<?> flush(TableValues values) {
         return claim(values, Lane.FLUSH).thenCompose(claim -> {
             long[] through = {values.through()};
-            List<Position> expired = new ArrayList<>();
+            
             LongAccumulator keyless = new LongAccumulator(Math::min, Long.MAX_VALUE);
             return inTurn(claim, () -> {
                         List<Piece> pieces = new ArrayList<>();
@@ -126,8 +119,7 @@ final class Rewriter {
                             return make(
                                     claim,
                                     values.files().isEmpty(),
-                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate),
-                                    expired);
+                                    (target, keys) -> Rewrite.ofLog(pieces, target, keys, keyless::accumulate));
                         });
                     })
                     .thenCompose(made -> list(
@@ -135,7 +127,7 @@ final class Rewriter {
                             made,
                             listing -> withKeyless(listing, values, keyless.get())
                                     .replacing(List.of(), made.orElse(null), through[0])
-                                    .withExpired(expired)))
+                                    ))
                     .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                             ? passTrimmed(claim)
                             : CompletableFuture.failedFuture(error));
@@ -150,16 +142,16 @@ final class Rewriter {
                 return list(claim, Optional.empty(), listing -> listing);
             }
             boolean isOldest = inputs.size() == values.files().size();
-            List<Position> expired = new ArrayList<>();
+            
             return inTurn(
                             claim,
                             () -> make(
-                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys), expired))
+                                    claim, isOldest, (target, keys) -> Rewrite.ofFiles(inputs, target, keys)))
                     .thenCompose(made -> list(
                             claim,
                             made,
                             listing -> listing.replacing(inputs, made.orElse(null), Stamps.NONE)
-                                    .withExpired(expired)));
+                                    ));
         });
     }
 
@@ -168,13 +160,13 @@ final class Rewriter {
         if (stamp == Long.MAX_VALUE) {
             return listing;
         }
-        Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true, false);
+        Gap found = new Gap(stamp, Keeping.of(context.catalog(), values.table()).accepted(), true);
         return listing.with(listing.gap() == null ? found : found.union(listing.gap()));
     }
 
     private CompletableFuture<Claim> claim(TableValues values, Lane lane) {
         long term = values.shard().replica().term();
-        return values.update(() -> values.toClaim(lane), context.loop())
+        return values.endOfSnapshots().thenCompose(trimmed -> values.update(() -> values.toClaim(lane, trimmed), context.loop()))
                 .thenApply(stamp -> new Claim(
                         values,
                         lane,
@@ -195,6 +187,8 @@ final class Rewriter {
     private CompletableFuture<Progress> readLog(Claim claim, List<Piece> pieces) {
         TableValues values = claim.values;
         long end = claim.name.claim();
+NodeConfig.Tuning tuning = context.config().tuning();
+long bytesAFlush = Math.min(HeapShare.LATEST_VALUES.of(context.host()) / 3, (long) tuning.windowBytes() * tuning.windowsPerFile());
         return Steps.repeat(
                 context.loop(),
                 new Progress(values.through(), 0),
@@ -215,125 +209,39 @@ final class Rewriter {
                 });
     }
 
-    /** Makes a file, and adds to a list what has {@linkplain Rewrite#expired expired}. */
     private CompletableFuture<Optional<ValueFile>> make(
             Claim claim,
             boolean isOldest,
-            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin,
-            List<Position> expired) {
+            BiFunction<Rewrite.Target, KeyTable, Rewrite> begin) {
         claim.requireHeld();
-        Worker worker = workerOf(claim.lane);
+        Worker worker = folder.worker(TableValues.nameOf(claim.lane));
         KeyTable keys = keyTables.computeIfAbsent(claim.lane, lane -> newKeyTable(context.host()));
         Rewrite.Target target = new Rewrite.Target(
-                context.host().disk(),
+                folder.disk(),
                 claim.name,
                 claim.values.points(),
-                isOldest,
-                claim.values.horizon(context.catalog()));
+                isOldest);
         CompletableFuture<Optional<ValueFile>> made = worker.submit(() -> begin.apply(target, keys))
                 .thenCompose(rewrite -> Steps.repeat(context.loop(), true, more -> !more, more -> {
                             claim.requireHeld();
                             return worker.submit(rewrite::step);
                         })
-                        .thenAccept(done -> expired.addAll(rewrite.expired()))
+                        
                         .thenCompose(done -> worker.submit(() -> Optional.ofNullable(rewrite.finish()))));
         return folder.track(claim.name, worker, made, Optional::isPresent);
     }
 
-    /** The log lacks the next changes. Unless they are those of the shard's predecessors, they are lost. */
+    /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
     private CompletableFuture<Long> passTrimmed(Claim claim) {
         TableValues values = claim.values;
-        return values.shard()
-                .logs()
-                .earliest(values.partitions())
-                .thenCompose(lost -> values.listing() != null || lost > ValueHandover.inheritedThrough(values.shard())
-                        ? noteGap(claim, lost)
-                        : inherit(claim, lost)
-                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
-                                        ? noteGap(claim, lost)
-                                        : CompletableFuture.failedFuture(error)));
-    }
-
-    /** It takes no turn, since it holds little, and may wait for a flush of a predecessor on this node. */
-    private CompletableFuture<Long> inherit(Claim claim, long through) {
-        Worker worker = workerOf(Lane.MERGE);
-        ValueImport file = new ValueImport(context.host().disk(), claim.name);
-        CompletableFuture<Legacy> fetched = handover.fetch(claim.values, pieces -> {
-            claim.requireHeld();
-            return worker.submit(() -> {
-                file.add(pieces);
-                return true;
-            });
-        });
-        return folder.track(
-                        claim.name,
-                        worker,
-                        fetched.thenCompose(legacy -> inheritAges(claim.values, legacy))
-                                .thenCompose(all -> worker.submit(() -> Optional.ofNullable(file.finish()))),
-                        Optional::isPresent)
-                .thenCompose(made -> list(
-                        claim,
-                        made,
-                        listing -> new Listing(
-                                        made.stream().toList(),
-                                        through,
-                                        listing.discarded(),
-                                        fetched.join().gap(),
-                                        List.of())
-                                .withExpired(fetched.join().expired())));
-    }
-
-    private CompletableFuture<?> inheritAges(TableValues values, Legacy legacy) {
-        return legacy.ages().equals(ValueAges.NONE)
-                ? CompletableFuture.completedFuture(null)
-                : values.update(() -> List.of(values.toSet(legacy.ages())), context.loop());
-    }
-
-    private Worker workerOf(Lane lane) {
-        return context.host().worker("latest-" + TableValues.nameOf(lane));
-    }
-
-    /** Goes on after the changes that retention has removed. An acceptance from before counts only for a table's beginning. */
-    private CompletableFuture<Long> noteGap(Claim claim, long lost) {
-        TableValues values = claim.values;
-        return lastChangesThrough(values, lost)
-                .thenCompose(expired -> list(claim, Optional.empty(), listing -> {
-                    boolean isAtStart = listing.through()
-                            == (listing.gap() == null
-                                    ? Stamps.NONE
-                                    : listing.gap().through());
-                    long accepted = !isAtStart
-                            ? Keeping.of(context.catalog(), values.table()).accepted()
-                            : listing.gap() == null ? 0 : listing.gap().accepted();
-                    boolean isFirst = isAtStart
-                            && listing.files().isEmpty()
-                            && (listing.gap() == null || !listing.gap().isLoss());
-                    return new Listing(
-                            listing.files(),
-                            Math.max(lost, listing.through()),
-                            listing.discarded(),
-                            new Gap(lost, accepted, false, !isFirst),
-                            isFirst ? expired : listing.expired());
-                }));
-    }
-
-    /** Returns where each partition of a pinned table was at a stamp. */
-    private CompletableFuture<List<Position>> lastChangesThrough(TableValues values, long stamp) {
-        Table table = context.catalog().table(values.table());
-        if (table == null || !table.pinned()) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        long first = PartitionIds.of(table.id(), 0);
-        return values.shard()
-                .logs()
-                .countThrough(
-                        values.partitions(),
-                        stamp,
-                        LongStream.range(first + 1, first + Limits.STREAMS).toArray())
-                .thenApply(counts -> IntStream.range(0, counts.length)
-                        .filter(i -> counts[i] > 0)
-                        .mapToObj(i -> new Position(stamp, first + i, counts[i]))
-                        .toList());
+        return values.lastTrimmed().thenCompose(lost -> list(claim, Optional.empty(), listing -> {
+            Gap before = listing.gap();
+            boolean isAtStart = listing.through() == (before == null ? Stamps.NONE : before.through());
+            long accepted = !isAtStart
+                    ? Keeping.of(context.catalog(), values.table()).accepted()
+                    : before == null ? 0 : before.accepted();
+            return listing.replacing(List.of(), null, lost).with(new Gap(lost, accepted));
+        }));
     }
 
     private CompletableFuture<Long> list(Claim claim, Optional<ValueFile> made, UnaryOperator<Listing> change) {
@@ -354,8 +262,7 @@ final class Rewriter {
                             List.of(),
                             Stamps.NONE,
                             Keeping.of(context.catalog(), values.table()).discarded(),
-                            null,
-                            List.of());
+                            null);
                     return List.of(
                             values.toSet(change.apply(Objects.requireNonNullElse(values.listing(), first))),
                             values.toRelease(claim.lane, claim.name.claim()));

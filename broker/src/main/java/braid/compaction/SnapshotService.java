@@ -4,9 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Keeping;
-import braid.catalog.RangeMove;
-import braid.compaction.CompactionProtocol.ExportValues;
-import braid.compaction.CompactionProtocol.Legacy;
 import braid.compaction.CompactionProtocol.ReadSnapshot;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.compaction.CompactionProtocol.ReserveSnapshot;
@@ -51,7 +48,7 @@ final class SnapshotService {
         shards.serve(ReserveSnapshot.class, this::reserve);
         shards.serve(RequireComplete.class, this::requireComplete);
         shards.serve(ReadSnapshot.class, this::read);
-        shards.serve(ExportValues.class, this::export);
+        
     }
 
     private static BraidException notKept(String table) {
@@ -98,31 +95,15 @@ final class SnapshotService {
 
     private CompletableFuture<Done> requireComplete(Shard shard, RequireComplete request) {
         long point = request.stamp();
-        return (shard.closedStamp() >= point || shard.span().hasEnded() ? completedFuture(point) : shard.close(point))
+        return (shard.closedStamp() >= point  ? completedFuture(point) : shard.close(point))
                 .thenComposeAsync(
-                        closed -> {
-                            if (point > shard.span().end()) {
-                                throw shard.span().moved();
-                            }
-                            return Futures.all(request.tables().stream()
-                                    .map(table -> requireComplete(new TableValues(shard, table), point))
-                                    .toList());
-                        },
-                        context.loop())
+                        closed -> Futures.all(request.tables().stream().map(table -> requireComplete(new TableValues(shard, table), point)).toList()),
+context.loop())
                 .thenApply(all -> new Done());
     }
 
-    /** Only a flush finds a record without a key. An ended shard that has given up its files has passed that on with them. */
+    /** Only a flush finds a record without a key.  */
     private CompletableFuture<Void> requireComplete(TableValues values, long point) {
-        Listing listing = values.listing();
-        RangeMove move = values.shard().span().endedFor();
-        if (move != null && listing != null && listing.isReleased()) {
-            return Futures.all(move.successors().stream()
-                            .map(next -> context.leaders()
-                                    .call(new RequireComplete(next.shard(), List.of(values.table()), point)))
-                            .toList())
-                    .thenRun(() -> {});
-        }
         return reader.awaitFlush(values, point)
                 .thenRun(() -> {
                     if (!values.reach(point)) {
@@ -149,65 +130,24 @@ final class SnapshotService {
         }
         TableValues values =
                 new TableValues(shard, PartitionIds.table(request.after().partition()));
-        requireReserved(values, point);
-
-        return reader.awaitFlush(values, point)
-                .thenCompose(waited -> requireWhole(values, point))
+        if (!values.points().contains(point)) {
+return refuseUnreserved(values, point);
+}
+return reader.awaitFlush(values, point)
+.thenCompose(waited -> requireWhole(values, point))
                 .thenCompose(whole -> reader.inTurn(() -> scan(values, request)));
     }
 
-    /** An ended shard's values no longer change, so their stamp needs no reservation. */
-    private CompletableFuture<SnapshotRows> export(Shard shard, ExportValues request) {
-        long end = request.after().stamp();
-        TableValues values =
-                new TableValues(shard, PartitionIds.table(request.after().partition()));
-        return (mayExport(values, request) ? reader.awaitFlush(values, end) : completedFuture(false))
-                .thenCompose(waited -> reader.inTurn(() -> {
-                    if (!mayExport(values, request) || !values.reach(end)) {
-                        throw new BraidException(
-                                ErrorCode.BUSY, "Shard " + shard.id() + " cannot hand over its latest values yet.");
-                    }
-                    Listing listing = values.listing();
-                    if (listing != null && listing.isReleased()) {
-                        return completedFuture(new SnapshotRows(
-                                List.of(),
-                                null,
-                                new Legacy(
-                                        new Gap(
-                                                end,
-                                                Keeping.of(context.catalog(), values.table())
-                                                        .accepted()),
-                                        List.of(),
-                                        ValueAges.NONE)));
-                    }
-                    ValueAges ages = values.ages().through(end);
-                    Legacy legacy = listing == null
-                            ? new Legacy(null, List.of(), ages)
-                            : new Legacy(listing.gap(), listing.expired(), ages);
-                    return reader.read(
-                                    shard,
-                                    new SnapshotScan.Query(
-                                            values.files(),
-                                            request.after(),
-                                            request.endPartition(),
-                                            List.of(),
-                                            request.isOfLog()))
-                            .thenApply(rows -> new SnapshotRows(rows.pieces(), rows.reached(), legacy));
-                }));
-    }
 
-    private boolean mayExport(TableValues values, ExportValues request) {
-        Catalog catalog = context.catalog();
-        return values.shard().span().hasEnded()
-                && values.areKept(catalog)
-                && !values.areDiscarded(catalog)
-                && Keeping.of(catalog, values.table()).discarded() == request.discarded();
-    }
+
+
 
     /** The files are chosen in the same turn of the loop in which they are found to have all that the snapshot needs. */
     private CompletableFuture<SnapshotRows> scan(TableValues values, ReadSnapshot request) {
         long point = request.after().stamp();
-        requireReserved(values, point);
+        if (!values.points().contains(point)) {
+return refuseUnreserved(values, point);
+}
         if (!values.reach(point) || values.gapAt(point, context.catalog()) != null) {
             throw stillCompacting(values.shard());
         }
@@ -216,25 +156,20 @@ final class SnapshotService {
                 new SnapshotScan.Query(values.files(), request.after(), request.endPartition(), request.prefixes()));
     }
 
-    private void requireReserved(TableValues values, long point) {
-        if (!values.points().contains(point)) {
-            Listing listing = values.listing();
-            long givenUp = Math.max(
-                    values.trimmedThrough(),
-                    Keeping.of(context.catalog(), values.table()).discarded());
-            if (point >= givenUp
-                    && point > ValueHandover.inheritedThrough(values.shard())
-                    && (listing == null || !listing.isReleased())) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_UNSAFE,
-                        "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again."
-                                .formatted(context.catalog().dates().timeOf(point)));
+private CompletableFuture<SnapshotRows> refuseUnreserved(TableValues values, long point) {
+        Catalog catalog = context.catalog();
+        return values.lastTrimmed().thenCompose(trimmed -> catalog.refresh().thenCompose(fresh -> {
+            boolean isGivenUp = point < Math.max(trimmed, Keeping.of(catalog, values.table()).discarded());
+            if (catalog.droppedTables().contains(values.table())) {
+                return Futures.refused(ErrorCode.NOT_FOUND, "The snapshot's table has been dropped.");
             }
-            throw new BraidException(
-                    ErrorCode.CURSOR_EXPIRED,
-                    "Cannot read on in the snapshot of %s: retention has passed that moment, or the table has given up its latest values."
-                            .formatted(context.catalog().dates().timeOf(point)));
-        }
+            return Futures.refused(
+                    isGivenUp ? ErrorCode.CURSOR_EXPIRED : ErrorCode.CURSOR_UNSAFE,
+                    (isGivenUp
+                    ? "Cannot read on in the snapshot of %s: retention has removed later changes, or the table has given up its latest values."
+                    : "Cannot read on in the snapshot of %s: a restore or a forced recovery has given it up. Empty your copy, then read from snapshot again.")
+                            .formatted(catalog.dates().timeOf(point)));
+        }));
     }
 
     /** Refuses if the table may lack keys at a stamp. It goes by this node's copy of the catalog only if that has no objection. */
@@ -264,14 +199,8 @@ final class SnapshotService {
         boolean mayHaveUnnotedGap =
                 values.listing() == null && Keeping.of(catalog, values.table()).accepted() == 0;
         CompletableFuture<Long> lost = mayHaveUnnotedGap
-                ? values.shard()
-                        .logs()
-                        .earliest(values.partitions())
-                        .thenApply(last ->
-                                values.listing() == null && last > ValueHandover.inheritedThrough(values.shard())
-                                        ? last
-                                        : Stamps.NONE)
-                : completedFuture(gap == null ? Stamps.NONE : gap.through());
+                ? values.lastTrimmed().thenApply(last -> values.listing() == null ? last : Stamps.NONE)
+: completedFuture(gap == null ? Stamps.NONE : gap.through());
         return lost.thenAccept(through -> {
             if (through != Stamps.NONE) {
 

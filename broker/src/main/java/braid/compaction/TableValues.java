@@ -9,11 +9,9 @@ import braid.catalog.Keeping;
 import braid.catalog.Schema;
 import braid.compaction.CompactionProtocol.RequireValues;
 import braid.host.Loop;
-import braid.latest.Horizon;
 import braid.latest.SnapshotPoints;
 import braid.latest.ValueFile;
 import braid.link.Futures;
-import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
@@ -61,43 +59,13 @@ public record TableValues(Shard shard, int table) {
      * @param through the stamp up to which they have the table's changes
      * @param discarded the {@link Keeping#discarded} after which they were begun
      * @param gap set if changes were trimmed before they got here
-     * @param expired for a pinned table, each partition's last change that is gone though no later one may have replaced it
      */
-    public record Listing(
-            List<ValueFile> files,
-            long through,
-            long discarded,
-            @Nullable Gap gap,
-            List<Position> expired) {
-        /** Returns what an ended shard lists once its successors have taken over. It never compacts the table again. */
-        Listing released() {
-            return new Listing(List.of(), Long.MAX_VALUE, discarded, null, List.of());
-        }
+public record Listing(List<ValueFile> files, long through, long discarded, @Nullable Gap gap) {
+Listing with(Gap newer) {
+return new Listing(files, through, discarded, newer);
+}
 
-        Listing with(Gap newer) {
-            return new Listing(files, through, discarded, newer, expired);
-        }
-
-        Listing withExpired(List<Position> more) {
-            SortedMap<Long, Position> last = new TreeMap<>();
-            Stream.concat(expired.stream(), more.stream()).sorted().forEach(each -> last.put(each.partition(), each));
-            return new Listing(files, through, discarded, gap, List.copyOf(last.values()));
-        }
-
-        /** Returns the sequence number up to which a partition has expired, or 0. */
-        long startOf(long partition) {
-            return expired.stream()
-                    .filter(each -> each.partition() == partition)
-                    .mapToLong(Position::sequence)
-                    .findAny()
-                    .orElse(0);
-        }
-
-        boolean isReleased() {
-            return through == Long.MAX_VALUE;
-        }
-
-        /** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
+/** Puts a file, or nothing, in the place of some that follow each other, or after all if those are none. */
         Listing replacing(List<ValueFile> old, @Nullable ValueFile made, long newThrough) {
             List<ValueFile> all = new ArrayList<>(files);
             int place = old.isEmpty() ? all.size() : all.indexOf(old.get(0));
@@ -105,7 +73,7 @@ public record TableValues(Shard shard, int table) {
             if (made != null) {
                 all.add(place, made);
             }
-            return new Listing(all, Math.max(through, newThrough), discarded, gap, expired);
+            return new Listing(all, Math.max(through, newThrough), discarded, gap);
         }
     }
 
@@ -113,11 +81,10 @@ public record TableValues(Shard shard, int table) {
      * Changes up to a stamp are missing. Snapshots are refused until {@link Keeping#accepted} is above {@code accepted}.
      *
      * @param isKeyless whether the stamp is instead that of the first record without a key. Such a record may concern any keys, as Debezium's TRUNCATE does
-     * @param isLoss whether values are missing that had been kept, so that a compacted topic cannot be read either
      */
-    public record Gap(long through, long accepted, boolean isKeyless, boolean isLoss) {
+    public record Gap(long through, long accepted, boolean isKeyless) {
         Gap(long through, long accepted) {
-            this(through, accepted, false, true);
+            this(through, accepted, false);
         }
 
         /** Returns a gap that refuses every snapshot that either of two does. */
@@ -129,8 +96,7 @@ public record TableValues(Shard shard, int table) {
             return new Gap(
                     areKeyless ? Math.min(through, other.through) : Math.max(through, other.through),
                     accepted,
-                    areKeyless,
-                    isLoss || other.isLoss);
+                    areKeyless);
         }
     }
 
@@ -150,18 +116,7 @@ public record TableValues(Shard shard, int table) {
         return tablesOf(shard.registers().under(PREFIX));
     }
 
-    /** Returns by table the stamp of its oldest snapshot that can still be read, if it has one. */
-    public static SortedMap<Integer, Long> oldestSnapshotsIn(Shard shard) {
-        SortedMap<Integer, Long> oldest = new TreeMap<>();
-        for (int table : tablesIn(shard)) {
-            TableValues values = new TableValues(shard, table);
-            values.points()
-                    .from(values.trimmedThrough())
-                    .spans()
-                    .forEach(span -> oldest.putIfAbsent(table, span.from()));
-        }
-        return oldest;
-    }
+
 
     static SortedSet<Integer> tablesOf(List<Registers.Register> registers) {
         SortedSet<Integer> tables = new TreeSet<>();
@@ -201,12 +156,12 @@ public record TableValues(Shard shard, int table) {
     }
 
     PartitionSet partitions() {
-        return PartitionSet.range(PartitionIds.of(table, 0), PartitionIds.of(table + 1, 0));
+        return PartitionSet.ofTables(table);
     }
 
     @Nullable
     Listing listing() {
-        return read(listedAt() == Stamps.NONE ? "released" : "files", Listing.class);
+        return read("files", Listing.class);
     }
 
     /** Returns the stamp of the entry that set the listing, or 0. */
@@ -228,34 +183,30 @@ public record TableValues(Shard shard, int table) {
         return Objects.requireNonNullElse(read("points", SnapshotPoints.class), SnapshotPoints.NONE);
     }
 
-    ValueAges ages() {
-        return Objects.requireNonNullElse(read("ages", ValueAges.class), ValueAges.NONE);
-    }
 
-    /** Returns the stamp of the entry that set the ages, or 0. */
-    long agedAt() {
-        return versionOf("ages");
-    }
 
-    /** Returns the rules of the table's topic, if that is compacted. */
-    @Nullable
-    CompactionRules compaction(Catalog catalog) {
-        CompactionRules rules = Keeping.of(catalog, table).compaction();
-        return rules == null ? null : rules.under(catalog.retentionMillis());
-    }
 
-    /** Returns what is to go for its age. Nothing is while a loss of the catalog's past may have undone a change of the rules. */
-    Horizon horizon(Catalog catalog) {
-        CompactionRules rules = compaction(catalog);
-        if (rules == null) {
-            return Horizon.OF_SNAPSHOTS;
-        }
-        return (catalog.get(Schema.DOUBT, "") == null ? ages() : ValueAges.NONE).horizon(rules);
-    }
+
+
+
+
 
     /** Returns the stamp at or below which the log has trimmed the table. */
     long trimmedThrough() {
         return shard.logs().history().latest().trims().of(table);
+    }
+
+    /** Returns the stamp of the table's last change that has been trimmed here, or 0. */
+    CompletableFuture<Long> lastTrimmed() {
+        return shard.logs().earliest(partitions());
+    }
+
+    /**
+     * Returns the stamp below which snapshots are given up. One lasts until a later change of its table is trimmed. The trim point
+     * alone would not do: a table without history is trimmed along with its neighbours, whatever its own retention.
+     */
+    CompletableFuture<Long> endOfSnapshots() {
+        return points().from(trimmedThrough()).equals(points()) ? completedFuture(Stamps.NONE) : lastTrimmed();
     }
 
     /** Returns whether the files are known to have all of the table's changes up to a stamp. */
@@ -271,10 +222,10 @@ public record TableValues(Shard shard, int table) {
     /** Returns whether an operator has given up the files that are listed, or dropped their table. */
     boolean areDiscarded(Catalog catalog) {
         Listing listing = listing();
-        return listing != null
-                && (Keeping.of(catalog, table).discarded() > listing.discarded
-                        || DroppedTables.in(catalog).contains(table));
-    }
+        return catalog.droppedTables().contains(table)
+? !shard.registers().under(keyOf("")).isEmpty()
+: listing != null && Keeping.of(catalog, table).discarded() > listing.discarded;
+}
 
     @Nullable
     Gap unacceptedGap(Catalog catalog) {
@@ -302,10 +253,10 @@ public record TableValues(Shard shard, int table) {
                 && files().stream().noneMatch(file -> file.name().equals(name));
     }
 
-    /** Announces a file, calls off the lane's last one, and gives up the snapshots whose stamps retention has passed. */
-    List<Registers.Put> toClaim(Lane lane) {
+    /** Announces a file, calls off the lane's last one, and gives up the snapshots below a stamp. */
+    List<Registers.Put> toClaim(Lane lane, long endOfSnapshots) {
         Registers.Put claim = new Registers.Put(keyOf(nameOf(lane)), Registers.Put.ANY, Bytes.utf8("claimed"));
-        SnapshotPoints left = points().from(trimmedThrough());
+        SnapshotPoints left = points().from(endOfSnapshots);
         return left.equals(points()) ? List.of(claim) : List.of(claim, toSet(left));
     }
 
@@ -317,17 +268,7 @@ public record TableValues(Shard shard, int table) {
         return new Registers.Put(keyOf("files"), versionOf("files"), Records.encode(Listing.class, listing));
     }
 
-    /** Gives up the files and snapshots of an ended shard. */
-    List<Registers.Put> toPassOn(Listing listing) {
-        return List.of(
-                toUnlist(),
-                new Registers.Put(
-                        keyOf("released"), Registers.Put.ANY, Records.encode(Listing.class, listing.released())),
-                toSet(SnapshotPoints.NONE),
-                toRelease(Lane.FLUSH, Registers.Put.ANY),
-                toRelease(Lane.MERGE, Registers.Put.ANY),
-                toRelease(Lane.SECOND_MERGE, Registers.Put.ANY));
-    }
+
 
     Registers.Put toUnlist() {
         return new Registers.Put(keyOf("files"), versionOf("files"), null);
@@ -337,9 +278,7 @@ public record TableValues(Shard shard, int table) {
         return new Registers.Put(keyOf("points"), versionOf("points"), Records.encode(SnapshotPoints.class, points));
     }
 
-    Registers.Put toSet(ValueAges ages) {
-        return new Registers.Put(keyOf("ages"), agedAt(), Records.encode(ValueAges.class, ages));
-    }
+
 
     List<Registers.Put> toRemoveAll() {
         return shard.registers().under(keyOf("")).stream()

@@ -1,5 +1,6 @@
 package braid.compaction;
 
+import braid.upkeep.CopyPace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.CopyValueFile;
@@ -38,7 +39,7 @@ final class ValueCopier {
     private final Shards shards;
     private final ValueFolder folder;
     private final Map<ValueFile.Name, CompletableFuture<Done>> underWay = new HashMap<>();
-    private long nextPagesAt = Long.MIN_VALUE;
+    private final CopyPace pace;
     private long bytesCopied;
     private long repairs;
 
@@ -46,12 +47,13 @@ final class ValueCopier {
         this.context = context;
         this.shards = shards;
         this.folder = folder;
+this.pace = new CopyPace(context.loop());
         context.dispatcher()
                 .serve(
                         GetValuePages.class,
                         (link, get) -> readHere(get.file(), get.offset())
                                 .thenApply(pages ->
-                                        new ValuePages(pages, shards.copyRate().microsFor(pages.length()))));
+                                        new ValuePages(pages, shards.writtenBytesPerSecond())));
         context.dispatcher().serve(CopyValueFile.class, (link, request) -> answer(request.file()));
         context.counters().add("latest_copied_bytes_total", () -> bytesCopied);
         context.counters().add("latest_repairs_total", () -> repairs);
@@ -66,7 +68,7 @@ final class ValueCopier {
         CompletableFuture<Done> copy = underWay.get(name);
         if (copy == null) {
             int mended = folder.isDamaged(name) ? 1 : 0;
-            UnfinishedFile target = new UnfinishedFile(context.host().disk(), name);
+            UnfinishedFile target = new UnfinishedFile(folder.disk(), name);
             copy = folder.track(
                     name,
                     folder.worker(),
@@ -94,7 +96,7 @@ final class ValueCopier {
     CompletableFuture<Bytes> readHere(ValueFile file, long offset) {
         boolean wasSound = folder.hasSound(file.name());
         return folder.worker()
-                .submit(() -> CheckedPages.readSound(context.host().disk(), file, offset, PAGES_AT_ONCE))
+                .submit(() -> CheckedPages.readSound(folder.disk(), file, offset, PAGES_AT_ONCE))
                 .thenApply(sound -> {
                     if (wasSound && sound.length() == 0) {
                         folder.onDamaged(file.name(), file.name().finished() + " is not sound at byte " + offset);
@@ -151,18 +153,12 @@ final class ValueCopier {
                 .call(node, new GetValuePages(file, offset))
                 .thenCompose(reply -> {
                     answering.add(node);
-                    return paced(reply);
+                    bytesCopied += reply.stored().length();
+return pace.paidFor(reply.stored().length(), reply.writtenBytesPerSecond()).thenApply(due -> reply);
                 })
                 .handle((reply, down) ->
                         reply == null ? Bytes.EMPTY : CheckedPages.soundPartOf(reply.stored(), file, offset));
     }
 
-    private CompletableFuture<ValuePages> paced(ValuePages pages) {
-        long now = context.loop().nowMicros();
-        bytesCopied += pages.stored().length();
-        nextPagesAt = Math.max(nextPagesAt, now) + pages.micros();
-        CompletableFuture<ValuePages> due = new CompletableFuture<>();
-        context.loop().schedule(nextPagesAt - now, () -> due.complete(pages));
-        return due;
-    }
+
 }

@@ -1,5 +1,7 @@
 package braid.compaction;
 
+import braid.partition.Storage;
+import braid.host.Loop;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Worker;
@@ -45,7 +47,9 @@ final class ValueFolder {
         }
     }
 
-    private final Host host;
+    private final Loop loop;
+private final Storage storage;
+private final Disk disk;
     private final Map<Owner, Set<ValueFile.Name>> files = new LinkedHashMap<>();
     private final Set<ValueFile.Name> damaged = new HashSet<>();
 
@@ -53,24 +57,35 @@ final class ValueFolder {
     private final Set<Owner> unsettled = new LinkedHashSet<>();
 
     /** Blocks. */
-    ValueFolder(Host host) throws IOException {
-        this.host = host;
-        for (String unfinished : host.disk().list(ValueFile.Name.UNFINISHED_PREFIX)) {
-            host.disk().delete(unfinished);
+    ValueFolder(Loop loop, Storage storage) throws IOException {
+this.loop = loop;
+this.storage = storage;
+this.disk = storage.watchedDisk();
+        for (String unfinished : disk.list(ValueFile.Name.UNFINISHED_PREFIX)) {
+            disk.delete(unfinished);
         }
-        host.disk().list(ValueFile.Name.PREFIX).stream()
+        disk.list(ValueFile.Name.PREFIX).stream()
                 .map(ValueFile.Name::parse)
                 .filter(Objects::nonNull)
                 .forEach(this::onFinished);
         if (!files.isEmpty()) {
-            host.disk().syncFolder(); // The last process may have ended between naming a file and this.
+            disk.syncFolder(); // The last process may have ended between naming a file and this.
         }
     }
 
     /** Returns the worker that copies, checks and deletes files. */
     Worker worker() {
-        return host.worker("latest-copy");
-    }
+        return worker("copy");
+}
+
+Worker worker(String job) {
+return storage.watchedWorker("latest-" + job);
+}
+
+/** Returns the disk that the workers must use. */
+Disk disk() {
+return disk;
+}
 
     Set<Owner> owners() {
         return files.keySet();
@@ -112,7 +127,7 @@ final class ValueFolder {
                     return result;
                 })
                 .exceptionallyCompose(error -> worker.submit(() -> {
-                            host.disk().delete(name.unfinished());
+                            disk.delete(name.unfinished());
                             return error;
                         })
                         .thenCompose(this::refusalFor));
@@ -133,10 +148,10 @@ final class ValueFolder {
 
     /** Makes a note durable unless it is there already. A full disk goes without, since deleting files must not wait for room. */
     void saveNote(Owner owner, Bytes note) {
-        Disk disk = host.disk();
+        
         String unfinished = ValueFile.Name.UNFINISHED_PREFIX + "listing";
         CompletableFuture<Boolean> saved = worker().submit(() -> {
-            if (read(disk, owner).equals(Optional.of(note))) {
+            if (read(owner).equals(Optional.of(note))) {
                 return true;
             }
             ByteWriter out = new ByteWriter();
@@ -153,14 +168,14 @@ final class ValueFolder {
             disk.syncFolder();
             return true;
         });
-        Futures.whenDone(host.loop(), saved, done -> {}, host.loop()::fail);
+        Futures.whenDone(loop, saved, done -> {}, loop::fail);
     }
 
     CompletableFuture<Optional<Bytes>> readNote(Owner owner) {
-        return worker().submit(() -> read(host.disk(), owner));
+        return worker().submit(() -> read(owner));
     }
 
-    private static Optional<Bytes> read(Disk disk, Owner owner) {
+    private Optional<Bytes> read(Owner owner) {
         try (Disk.File file = disk.open(owner.noteName())) {
             byte[] all = new byte[(int) file.size()];
             file.read(0, all, 0, all.length);
@@ -179,13 +194,13 @@ final class ValueFolder {
         damaged.remove(name);
         CompletableFuture<Boolean> deleted = worker().submit(() -> {
             if (wasLast) {
-                host.disk().delete(Owner.of(name).noteName());
+                disk.delete(Owner.of(name).noteName());
             }
-            host.disk().delete(name.finished());
-            host.disk().syncFolder();
+            disk.delete(name.finished());
+            disk.syncFolder();
             return true;
         });
-        Futures.whenDone(host.loop(), deleted, done -> {}, host.loop()::fail);
+        Futures.whenDone(loop, deleted, done -> {}, loop::fail);
     }
 
     boolean has(ValueFile.Name name) {

@@ -1,10 +1,10 @@
 package braid.compaction;
 
+import braid.host.HeapShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.compaction.CompactionProtocol.SnapshotRows;
 import braid.host.Host;
-import braid.host.MemoryUse;
 import braid.latest.SnapshotScan;
 import braid.link.Futures;
 import braid.model.ErrorCode;
@@ -88,23 +88,23 @@ final class ValueReader {
                 .thenCompose(found -> {
                     found.pieces().forEach(piece -> rowsRead += piece.changes());
                     return shards.paceHistory(found.pieces())
-                            .thenApply(due -> new SnapshotRows(found.pieces(), found.reached(), null));
+                            .thenApply(due -> new SnapshotRows(found.pieces(), found.reached()));
                 });
     }
 
     /** Does a job for the reader of some partitions, on the worker whose turn it was when that reader came. */
-    <T> CompletableFuture<T> scan(Shard shard, long endPartition, Function<SnapshotScan, T> job) {
+    private <T> CompletableFuture<T> scan(Shard shard, long endPartition, Function<SnapshotScan, T> job) {
         Host host = context.host();
         int workers = Math.max(2, Math.min(MOST_WORKERS, host.cores() / 2));
         int lane = lanes.computeIfAbsent(new Range(shard.id(), endPartition), range -> lanes.size() % workers);
         SnapshotScan scan = scans.computeIfAbsent(
                 lane,
                 number -> new SnapshotScan(
-                        host.disk(),
+                        folder.disk(),
                         Rewriter.newKeyTable(host),
-                        host.memory().pool(MemoryUse.LATEST_VALUES).limit() / workers));
+                        () -> HeapShare.LATEST_VALUES.of(host) / workers));
         lastReadAt = context.loop().nowMicros();
-        return host.worker("latest-read-" + lane)
+        return folder.worker("read-" + lane)
                 .submit(() -> job.apply(scan))
                 .exceptionallyCompose(folder::refusalFor);
     }

@@ -10,7 +10,12 @@ import braid.model.View;
  *     merge. Keeping them apart means that relays can never form a circle.
  */
 record FlowKey(View view, long earliestAt, boolean relayed) {
-    /** A merger of a whole feed must hear from every shard before its first page. Any other source asks only a few. */
+    /** Few readers share a snapshot, so each node asks the shards for its rows itself. */
+boolean isSnapshot() {
+return earliestAt < 0;
+}
+
+/** A merger of a whole feed must hear from every shard before its first page. Any other source asks only a few. */
     boolean isSlowToOpen() {
         return !relayed && view.stream() == View.WHOLE_FEED;
     }

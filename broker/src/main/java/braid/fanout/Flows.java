@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.catalog.Keeping;
 import braid.host.HeapShare;
 import braid.host.Loop;
 import braid.merge.OpeningPacer;
@@ -174,6 +175,12 @@ final class Flows {
 
     Dates dates() {
         return context.catalog().dates();
+    }
+
+    /** Makes a snapshot the remedy for an expired cursor, if the view has one. Only the client's own node does so. */
+    BraidException withRemedy(BraidException reason, FlowKey key) {
+        Feed feed = key.relayed() && !key.view().firstLayout() ? context.catalog().feed(key.view().feed()) : null;
+        return feed == null ? reason : Keeping.withRemedy(reason, context.catalog(), feed);
     }
 
     boolean areGroupsInDoubt() {

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.model.Position;
 import static braid.group.GroupRecord.NOBODY;
 import static braid.protocol.Arguments.require;
 
@@ -232,7 +233,7 @@ final class Edits {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
                     "Group '" + name
-                            + "' is new, or has been dropped or lost, so it must say where it starts: earliest, latest or a time.");
+                            + "' is new, or has been dropped or lost, so it must say where it starts: earliest, latest, snapshot or a time.");
         }
         FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
         return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE)
@@ -243,7 +244,7 @@ final class Edits {
         require(
                 start.stamp() >= 0
                         && start.recoveries() >= 0
-                        && start.earliestAt() >= 0
+                        && start.lineage().allows(Position.passed(start.stamp()))
                         && start.leaderEpochs().isEmpty(),
                 "A group's start is one point for all streams, and cannot be negative.");
         return start;

@@ -1,5 +1,6 @@
 package braid.group;
 
+import braid.catalog.Keeping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -142,13 +143,13 @@ final class ExpiryWatch {
     void requireKept(Cursor checkpoint, Feed feed) {
         if (checkpoint.position().stamp() <= feed.keptLayouts().get(0).since()
                 && feed.isTooLate(checkpoint.stream(), checkpoint.position())) {
-            throw feed.behindHorizon(checkpoint.stream(), catalog.dates());
+            throw Keeping.withRemedy(feed.behindHorizon(checkpoint.stream(), catalog.dates()), catalog, feed);
         }
         Refusal refusal = refusals.get(checkpoint.stream());
         if (refusal != null
                 && refusal.checkpoint.equals(checkpoint)
                 && refusal.recoveries == catalog.recoveries().size()) {
-            throw refusal.failure.toException();
+            throw Keeping.withRemedy(refusal.failure.toException(), catalog, feed);
         }
     }
 

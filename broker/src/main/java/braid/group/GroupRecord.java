@@ -66,7 +66,7 @@ record GroupRecord(
         Seat {
             position = position.nearestValid();
             recoveries = Math.max(0, recoveries);
-            earliestAt = Math.max(Stamps.NONE, earliestAt);
+            earliestAt = new Lineage(recoveries, leaderEpoch, earliestAt).allows(position) ? earliestAt : Stamps.NONE;
         }
 
         private Seat(Position position, Lineage lineage, long holder, long heir, long epoch) {
@@ -202,7 +202,7 @@ record GroupRecord(
     /** Returns {@link Located#trimmedThrough} of the group's start, for as long as any stream is reading from the earliest. */
     long trimmedThrough() {
         return start.trimmedThrough() != Stamps.NONE
-                        && (seats.isEmpty() || seats.stream().anyMatch(seat -> seat.earliestAt != Stamps.NONE))
+                        && (seats.isEmpty() || seats.stream().anyMatch(seat -> seat.earliestAt > Stamps.NONE))
                 ? start.trimmedThrough()
                 : Stamps.NONE;
     }

@@ -1,9 +1,9 @@
 package braid.merge;
 
+import java.util.stream.IntStream;
 import braid.compaction.CompactionProtocol.RequireComplete;
 import braid.link.Futures;
 import braid.model.Feed;
-import braid.model.ShardMap;
 import braid.model.Table;
 import braid.peer.Leaders;
 import java.util.LinkedHashMap;
@@ -28,12 +28,11 @@ final class CompleteSnapshots {
     }
 
     /** Call it only with a stamp that a shard has closed, since the others close it too. */
-    CompletableFuture<?> require(Feed feed, ShardMap map, long stamp) {
+    CompletableFuture<?> require(Feed feed,  long stamp) {
         Snapshot snapshot = new Snapshot(feed.tables().stream().map(Table::id).toList(), stamp);
         CompletableFuture<?> answer = answers.get(snapshot);
         if (answer == null || answer.isCompletedExceptionally()) {
-            answer = Futures.all(map.at(stamp).shards().stream()
-                    .map(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
+            answer = Futures.all(IntStream.range(0, feed.shards()).mapToObj(shard -> leaders.call(new RequireComplete(shard, snapshot.tables, stamp)))
                     .toList());
             answers.put(snapshot, answer);
             if (answers.size() > MOST_REMEMBERED) {

@@ -40,7 +40,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stamps that "earliest", "latest" and times stand for. */
+/** Finds the stamps that "earliest", "latest", "snapshot" and times stand for. */
 public final class Locator {
     private final NodeContext context;
 
@@ -94,6 +94,7 @@ public final class Locator {
         return switch (request.edge()) {
             case EARLIEST -> earliest(feed, views, shards);
             case LATEST -> latest(feed, views, shards, request);
+case SNAPSHOT -> snapshot(feed, views, shards);
             case TIME, AGE ->
                 context.clock()
                         .compare()
@@ -233,6 +234,13 @@ public final class Locator {
                     }
                     return new Located(stamp, 0, Stamps.NONE, sums);
                 }));
+    }
+
+    /** The reader starts just below the snapshot's stamp, since the rows have that stamp. */
+    private CompletableFuture<Located> snapshot(Feed feed, List<View> views, BitSet shards) {
+        return SnapshotStamps.reserve(context.leaders(), feed, shards)
+                .thenCompose(stamp -> closePast(stamp, feed, views, shards)
+                        .thenApply(epochs -> new Located(stamp - 1, 0, -stamp, List.of())));
     }
 
     /** Closes every shard that the views can have up to a stamp, and returns their epochs there. */

@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.model.Lineage;
 import braid.catalog.HandOffIndexes;
 import braid.host.HeapShare;
 import braid.model.BraidException;
@@ -25,6 +26,7 @@ public final class Mergers {
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
     final CreditBudget readAhead;
+private final CompleteSnapshots completeSnapshots;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long uncheckedBytes;
     private long pages;
@@ -35,6 +37,7 @@ public final class Mergers {
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new OpeningPacer(context.loop());
         this.handOffs = new HandOffIndexes(context.catalog());
+this.completeSnapshots = new CompleteSnapshots(context.leaders());
         this.largeEntries = new LargeEntries(() -> HeapShare.LARGE_ENTRIES.of(context.host()));
         this.readAhead =
                 new CreditBudget(() -> HeapShare.MERGERS.of(context.host()) * 5 / 6); // The rest is for overdrafts.
@@ -59,7 +62,8 @@ public final class Mergers {
     }
 
     public PageSource create(Feed feed, View view, Position after, long earliestAt, PageSource.Sink sink) {
-        return new Merger(this, feed, view, after, earliestAt, sink);
+        Lineage lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
+return lineage.isInSnapshot() ? new SnapshotSource(context, handOffs, completeSnapshots, view, after, lineage, sink) : new Merger(this, feed, view, after, earliestAt, sink);
     }
 
     void add(Merger merger) {

@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.shard.ShardProtocol.ReadEpoch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,10 +15,8 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Piece;
 import braid.model.Position;
-import braid.model.ShardMap;
 import braid.model.View;
 import braid.peer.NodeContext;
-import braid.shard.MoveProtocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,7 +78,7 @@ final class SnapshotSource implements PageSource {
         CompletableFuture<Void> current = view.followsLayouts() ? catalog.refresh() : completedFuture(null);
         whenAnswered(
                 current.thenComposeAsync(fresh -> catalog.requireFeed(view.feed()), context.loop())
-                        .thenCompose(feed -> context.leaders().acrossMoves(map -> plan(feed, map))),
+                        .thenCompose(this::plan),
                 epoch -> lineage = lineage.withEpoch(epoch));
     }
 
@@ -105,7 +104,7 @@ final class SnapshotSource implements PageSource {
     }
 
     /** Finds what is left to read, and returns the view's epoch at the snapshot's stamp. */
-    private CompletableFuture<Integer> plan(Feed feed, ShardMap map) {
+    private CompletableFuture<Integer> plan(Feed feed) {
         if (view.followsLayouts() && point <= feed.horizonOf(view.stream())) {
             throw feed.behindHorizon(view.stream(), context.catalog().dates());
         }
@@ -114,22 +113,22 @@ final class SnapshotSource implements PageSource {
         epochs.clear();
         List<Range> ranges = new ArrayList<>();
         List<CompletableFuture<Void>> asked = new ArrayList<>();
-        view.partitionsAt(feed, map, point).forEach((shard, partitions) -> {
+        view.partitionsAt(feed, point).forEach((shard, partitions) -> {
             long[] bounds = partitions.bounds();
             for (int i = 0; i < bounds.length; i += 2) {
                 ranges.add(new Range(shard, bounds[i], bounds[i + 1]));
             }
             asked.add(context.leaders()
-                    .call(new MoveProtocol.ReadCursorEpoch(shard, point, point))
+                    .call(new ReadEpoch(shard, point, point))
                     .thenAccept(epoch ->
-                            epochs.put(shard, map.standsIn(shard, point) ? Lineage.UNKNOWN_EPOCH : epoch.id())));
+                            epochs.put(shard, epoch.id())));
         });
         ranges.stream()
                 .filter(range -> position.isBefore(point, range.end, 0))
                 .sorted(Comparator.comparingLong(Range::from))
                 .forEach(unread::add);
         return Futures.all(asked)
-                .thenCompose(closed -> complete.require(feed, map, point))
+                .thenCompose(closed -> complete.require(feed, point))
                 .thenApply(all -> view.epochAt(
                         handOffs.of(feed),
                         Position.endOf(point),

@@ -1,5 +1,6 @@
 package braid.retention;
 
+import braid.compaction.TableValues;
 import braid.catalog.RetentionRules;
 import braid.history.History;
 import braid.history.Manifest;
@@ -180,7 +181,7 @@ final class TrimProposer {
         TableStamps through = inEndedFiles(shard, agreed.old().max(wish.excessThrough()));
         pending(shard, through);
         PendingTrim due = pendingTrims.stream()
-                .filter(pending -> now >= pending.atMicros)
+                .filter(pending -> now >= pending.atMicros && isCompacted(shard, pending.through))
                 .reduce((first, later) -> later)
                 .orElse(null);
         if (due != null && isStalledByFullDisks && notingInHaste.isDone()) {
@@ -246,7 +247,7 @@ final class TrimProposer {
                 context.loop(),
                 settingsCheck.confirm(rules),
                 inForce -> {
-                    if (!inForce || !pendingTrims.contains(pending)) {
+                    if (!inForce || !pendingTrims.contains(pending) || !isCompacted(shard, through)) {
                         return;
                     }
                     // To wait for the last trim would keep all later ones a round behind.
@@ -261,13 +262,18 @@ final class TrimProposer {
                                         trimmingThrough.equals(through) ? TableStamps.NONE : trimmingThrough);
                     }
                     if (pendingThrough > 0) {
-                        announce(shard, new TrimPending(shard.id(), pendingThrough));
+                        boolean mayGoAhead = isCompacted(shard, TableStamps.ofAll(pendingThrough));
+announce(shard, new TrimPending(shard.id(), mayGoAhead ? pendingThrough : through.all()));
                     }
                 },
                 context.loop()::fail);
     }
 
-    /** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
+    private boolean isCompacted(Shard shard, TableStamps through) {
+return TableValues.allowTrim(shard, context.catalog(), through::of);
+}
+
+/** Returns for each retention the highest end of a file that a majority of the voters have reached in their wishes. */
     private long[] median(Shard shard, Wish latest, Function<Wish, long[]> stamps) {
         long ended = shard.logs().history().latest().openStart();
         long[] medians = new long[stamps.apply(latest).length];

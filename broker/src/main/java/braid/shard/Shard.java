@@ -480,6 +480,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+public CompletableFuture<?> fetchNamedFiles() {
+return shards.fetchNamedFiles(this);
+}
+
+@Override
     public void restore(Checkpoint checkpoint) {
         generation++;
         watches.refuseAll();

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.model.Piece;
 import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -69,6 +70,24 @@ public final class Shards {
 
         /** A checkpoint from another node has replaced the shard's whole state. */
         default void onRestored(Shard shard) {}
+
+        /** The replica has left this node. */
+        default void onRemoved(Shard shard) {}
+
+        /** Returns whether a file that the shard's registers name is not here, or not sound. */
+        default boolean lacksFiles(Shard shard) {
+            return false;
+        }
+
+        /** Copies such files, also those that the log names beyond what is applied. */
+        default CompletableFuture<?> fetchFiles(Shard shard) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        /** Returns whether a lack is more than a new file on its way. */
+        default boolean hasDamage(Shard shard) {
+            return false;
+        }
     }
 
     /** Copies from another node the history that a state of the partition logs refers to. */
@@ -171,10 +190,26 @@ public final class Shards {
         return List.copyOf(byId.values());
     }
 
+    public boolean lacksFiles(Shard shard) {
+        return observers.stream().anyMatch(observer -> observer.lacksFiles(shard));
+    }
+
+    /** Returns whether a replica is known to need repair. */
+    public boolean hasDamage(Shard shard) {
+        return !shard.logs().history().damage().isEmpty() || observers.stream().anyMatch(observer -> observer.hasDamage(shard));
+    }
+
+    /** Completes when pieces that were read from files may go to a reader, at the pace that live readers can bear. */
+    public CompletableFuture<Void> paceHistory(List<Piece> pieces) {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        historyPace.admit(pieces, false, () -> due.complete(null));
+        return due;
+    }
+
     /** Returns the shards whose history here is damaged, or has not been checked since the start. */
     public List<Integer> lackingHistory() {
         return byId.values().stream()
-                .filter(shard -> !shard.logs().history().isWhole())
+                .filter(shard -> !shard.logs().history().isWhole() || lacksFiles(shard))
                 .map(Shard::id)
                 .toList();
     }
@@ -247,12 +282,18 @@ public final class Shards {
         shard.requireRoom();
     }
 
+    CompletableFuture<?> fetchNamedFiles(Shard shard) {
+        return CompletableFuture.allOf(
+                observers.stream().map(observer -> observer.fetchFiles(shard)).toArray(CompletableFuture<?>[]::new));
+    }
+
     void tell(Consumer<Observer> event) {
         observers.forEach(event);
     }
 
     void forget(Shard shard) {
         byId.remove(shard.id(), shard);
+tell(observer -> observer.onRemoved(shard));
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */

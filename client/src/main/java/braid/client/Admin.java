@@ -1,5 +1,8 @@
 package braid.client;
 
+import braid.protocol.TableProtocol.KeptTables;
+import braid.protocol.TableProtocol.ListKeptTables;
+import braid.protocol.TableProtocol.SetKeeping;
 import static braid.protocol.Arguments.require;
 
 import braid.link.Futures;
@@ -155,6 +158,29 @@ public final class Admin {
     /** Says how a table's Kafka producers must place keys from now on. In a pinned table, saved keys stay where they are. */
     public CompletableFuture<Feed> setPartitioner(String table, Partitioner partitioner) {
         return once(ticket -> new SetPartitioner(ticket, table, partitioner)).thenApply(Created::feed);
+    }
+
+    /**
+     * Has a table keep each key's latest value beyond retention, for {@link Start#snapshot()}. If retention has already removed
+     * some of its changes, snapshots are refused until {@link #declareComplete}.
+     */
+    public CompletableFuture<Void> keepLatest(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, true, false)).thenAccept(done -> {});
+    }
+
+    /** Does the same, and vouches that every key has been written since the changes that retention has removed. */
+    public CompletableFuture<Void> declareComplete(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, true, true)).thenAccept(done -> {});
+    }
+
+    /** Deletes the values that a table has kept beyond retention, and keeps no more. */
+    public CompletableFuture<Void> discardLatest(String table) {
+        return once(ticket -> new SetKeeping(ticket, table, false, false)).thenAccept(done -> {});
+    }
+
+    /** Returns those of some tables that keep their latest values. */
+    public CompletableFuture<List<String>> tablesKeepingLatest(List<String> among) {
+        return client.call(new ListKeptTables(among)).thenApply(KeptTables::tables);
     }
 
     /** Returns the retention of each of some tables. A feed of several has the least of theirs. */

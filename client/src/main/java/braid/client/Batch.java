@@ -18,17 +18,19 @@ public final class Batch implements Iterable<Change> {
     private final long epoch;
     private final Position after;
     private final Page page;
+private final boolean endsSnapshot;
     private boolean handOffSeen;
 
     /** Only grows: the group forgets a skip that it has passed, and the worker may still go through this batch again. */
     private List<Position> skipped = List.of();
 
-    Batch(Scan scan, int stream, long epoch, Position after, Page page) {
+    Batch(Scan scan, int stream, long epoch, Position after, Page page, boolean endsSnapshot) {
         this.scan = scan;
         this.stream = stream;
         this.epoch = epoch;
         this.after = after;
         this.page = page;
+this.endsSnapshot = endsSnapshot;
     }
 
     /** Returns the stream's number, or for other readers what {@link braid.model.View#stream()} describes. */
@@ -50,6 +52,14 @@ public final class Batch implements Iterable<Change> {
     public @Nullable HandOff handOff() {
         handOffSeen = true;
         return page.handOff();
+    }
+
+    /**
+     * Returns whether this is the mark after the last row of the stream's {@linkplain Start#snapshot() snapshot}. It has no changes. The
+     * rows before it were the stream's keys as of its {@link #completeStamp()}.
+     */
+    public boolean endsSnapshot() {
+        return endsSnapshot;
     }
 
     /** Returns the epoch under which a group's worker holds the stream, or 0 outside a group. */

@@ -34,7 +34,12 @@ public record Change(
         return value == null;
     }
 
-    public String keyText() {
+    /** Returns whether this is a row of a snapshot. Its stamp and its time are then the snapshot's. */
+public boolean isInSnapshot() {
+return cursor.isInSnapshot();
+}
+
+public String keyText() {
         return key.text();
     }
 

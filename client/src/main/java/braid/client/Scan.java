@@ -126,6 +126,11 @@ public final class Scan {
         return Stamps.toMillis(stamp()) - lead;
     }
 
+    /** Returns whether this is a row of a snapshot. Its stamp and its time are then the snapshot's. */
+    public boolean isInSnapshot() {
+        return lineage.isInSnapshot();
+    }
+
     /** Returns a cursor that resumes right after this change. */
     public Cursor cursor() {
         return cursorAt(stream, changes.position(), lineage);

@@ -82,6 +82,9 @@ final class SeekPlanner {
         require(
                 cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
                 "With several cursors, each must be of its own stream, and no stream may be named.");
+        require(
+                start == null || !start.isSnapshot() || group.kind() != Kind.KAFKA,
+                "A Kafka group has offsets, and no offset stands for a snapshot. Read it with the library or over HTTP.");
         return group.kind() == Kind.KAFKA ? topicsToMove().thenCompose(this::planOffsets) : planCheckpoints();
     }
 

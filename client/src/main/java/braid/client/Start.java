@@ -1,5 +1,7 @@
 package braid.client;
 
+import braid.model.ErrorCode;
+import braid.link.Futures;
 import static braid.protocol.Arguments.require;
 
 import braid.host.Loop;
@@ -50,6 +52,15 @@ public final class Start {
     }
 
     /**
+     * Starts with the tables as they are now: a put for each key that has a value. Then comes a batch that {@linkplain
+     * Batch#endsSnapshot() ends the snapshot}, and every later change. It is a {@code CONFLICT} unless all tables {@linkplain
+     * Admin#keepLatest keep their latest values}.
+     */
+    public static Start snapshot() {
+        return new Start(List.of(), Edge.SNAPSHOT, 0);
+    }
+
+    /**
      * Starts with the changes saved at this time or later, by the nodes' clocks. If it has passed, no later write is missed. A
      * time in the future is a {@code CONFLICT} if the clocks have shown it before they were set back.
      */
@@ -96,7 +107,11 @@ public final class Start {
         return edge == Edge.EARLIEST;
     }
 
-    boolean isEdge() {
+    boolean isSnapshot() {
+return edge == Edge.SNAPSHOT;
+}
+
+boolean isEdge() {
         return edge == Edge.EARLIEST || edge == Edge.LATEST;
     }
 
@@ -106,7 +121,7 @@ public final class Start {
     }
 
     Start forAllStreams() {
-        require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
+        require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest, snapshot or a time.");
         return this;
     }
 
@@ -131,7 +146,8 @@ public final class Start {
 
     /**
      * Does the same for a new group. One that may be a lost group made anew starts before all that it can have left
-     * unprocessed, and so expires if any of that is gone. At {@code earliest} that is the feed's first change.
+     * unprocessed, and so expires if any of that is gone. At {@code earliest} that is the feed's first change. A snapshot is
+     * refused, since it would not show what was deleted after the lost group's checkpoints.
      */
     CompletableFuture<Located> locateForGroup(
             Described described,
@@ -142,7 +158,9 @@ public final class Start {
             return locate(described, List.of(), false, clock, locator);
         }
         return tickets.get()
-                .thenCompose(ticket -> locate(described, List.of(), false, clock, locator)
+                .thenCompose(ticket -> isSnapshot() && ticket.mayBeOfALostGroup()
+ ? Futures.refused(ErrorCode.CONFLICT, "A restore or a recovery may have lost this group, and a new snapshot would not show the keys that were deleted since. Empty its copy, then see 'braid group accept-new'.")
+ : locate(described, List.of(), false, clock, locator)
                         .thenApply(now -> !ticket.mayBeOfALostGroup()
                                 ? now
                                 : new Located(Math.min(asOf(ticket.lostAfter()), now.stamp()), now.recoveries())));
@@ -156,10 +174,10 @@ public final class Start {
         }
         return switch (edge) {
             case EARLIEST ->
-                groupStart.lineage().earliestAt() != Stamps.NONE
+                groupStart.lineage().earliestAt() > Stamps.NONE
                         || stamp <= feed.keptLayouts().get(0).since();
             case TIME -> Math.max(Stamps.NONE, dates.firstStampAt(value, dates.millisOf(stamp)) - 1) == stamp;
-            case AGE, LATEST -> false;
+            case AGE, LATEST, SNAPSHOT -> false;
         };
     }
 

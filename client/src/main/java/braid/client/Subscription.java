@@ -126,7 +126,8 @@ final class Subscription {
                 topUp();
             }
         }
-        if (position.completeStamp() >= intake.lastStamp) {
+        // A new group's snapshot is taken after its worker has found where "now" is.
+if (position.completeStamp() >= intake.lastStamp && !lineage.isInSnapshot()) {
             stop();
             intake.onStreamComplete();
         }
@@ -166,9 +167,10 @@ final class Subscription {
 
     private void deliver(Page page) {
         Position before = position;
+boolean wasInSnapshot = lineage.isInSnapshot();
         lineage = page.lineageFor(before, lineage);
         position = page.to();
-        slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page));
+        slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page, wasInSnapshot && !lineage.isInSnapshot()));
         if (page.handOff() != null) {
             // This one waits behind the hand-off, and gives the cursor that has passed it.
             lineage = page.past(lineage);

@@ -25,7 +25,7 @@ class HeldStreamsTest {
         Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), Lineage.NONE);
 
         assertThat(holdings.onDelivered(
-                        new Batch(new Scan(CHANGES, false, new PageReader()), 0, 1, Position.endOf(7), page)))
+                        new Batch(new Scan(CHANGES, false, new PageReader()), 0, 1, Position.endOf(7), page, false)))
                 .isTrue();
         assertThat(holdings.reports()).singleElement().satisfies(report -> {
             assertThat(report.waitingAt()).isEqualTo(page.handOff());

@@ -388,7 +388,7 @@ class ReaderTest {
                         : completedFuture(new Located(
                                 switch (locate.edge()) {
                                     case EARLIEST -> earliest;
-                                    case LATEST, TIME, AGE -> LATEST;
+                                    case LATEST, SNAPSHOT, TIME, AGE -> LATEST;
                                 },
                                 0)));
         dispatcher.on(

@@ -6,12 +6,11 @@ import braid.link.Dispatcher;
 import braid.metadata.Draft;
 import braid.metadata.Editor;
 import braid.model.BraidException;
-import braid.model.CompactionRules;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.protocol.AdminProtocol.KeptTables;
-import braid.protocol.AdminProtocol.ListKeptTables;
-import braid.protocol.AdminProtocol.SetKeeping;
+import braid.protocol.TableProtocol.KeptTables;
+import braid.protocol.TableProtocol.ListKeptTables;
+import braid.protocol.TableProtocol.SetKeeping;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +34,7 @@ final class KeepingEditor {
                         draft -> set(draft, request, catalog)));
     }
 
-    /** Makes a table's topic a compacted one, or with null gives up its latest values. */
-    static void compact(Draft draft, Keeping before, @Nullable CompactionRules rules, long ticket) {
-        int table = before.table();
-        if (!Objects.equals(rules, before.compaction())) {
-            draft.put(
-                    Keeping.KIND,
-                    table,
-                    rules == null
-                            ? new Keeping(table, false, ticket, ticket, 0, null)
-                            : new Keeping(table, true, ticket, before.discarded(), before.accepted(), rules));
-        }
-    }
+
 
     private static boolean isKept(@Nullable Feed own, Catalog catalog) {
         return own != null && Keeping.of(catalog, own.id()).latest();
@@ -61,7 +49,7 @@ final class KeepingEditor {
         Keeping before = Keeping.of(catalog, own.id());
         long ticket = request.ticket();
         if (!request.latest()) {
-            draft.put(Keeping.KIND, own.id(), new Keeping(own.id(), false, ticket, ticket, 0, null));
+            draft.put(Keeping.KIND, own.id(), new Keeping(own.id(), false, ticket, ticket, 0));
         } else if (!before.latest() || request.complete()) {
             draft.put(
                     Keeping.KIND,
@@ -71,8 +59,7 @@ final class KeepingEditor {
                             true,
                             ticket,
                             before.discarded(),
-                            request.complete() ? ticket : 0,
-                            before.compaction()));
+                            request.complete() ? ticket : 0));
         }
     }
 }

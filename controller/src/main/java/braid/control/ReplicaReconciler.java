@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.compaction.TableValues;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
@@ -111,10 +112,12 @@ final class ReplicaReconciler {
                 .map(FollowerView::node)
                 .filter(holding.newcomers()::contains)
                 .toList();
-        if (!nodes.isEmpty()) {
-            var unused = context.leaders().callOnce(new CaughtUp(holding.shard(), nodes, catalog.edition()));
+        for (int node : nodes) {
+            CaughtUp report = new CaughtUp(holding.shard(), List.of(node), catalog.edition());
+            var unused = TableValues.requireAllOn(node, requireNonNull(shards.get(holding.shard())), context.peers())
+                    .thenCompose(whole -> context.leaders().callOnce(report));
         }
-    }
+}
 
     private boolean isOutOfPlace(ReplicaStatus replica) {
         Holding holding = catalog.holding(replica.shard());

@@ -4,7 +4,7 @@
  * {@code Definitions} keeps tables and feeds, {@code TopicRules} their rules for Kafka clients, the {@code LayoutChanger} makes layouts and the {@code Pruner} drops
  * them. {@code Health} gives the status.
  *
- * <p>May use: protocol, catalog, config, metadata, peer, placement, raft, recovery, replication, reshape, retention, shard, topic.
+ * <p>May use: protocol, catalog, compaction, config, metadata, peer, placement, raft, recovery, replication, reshape, retention, shard, topic.
  */
 @NullMarked
 package braid.control;

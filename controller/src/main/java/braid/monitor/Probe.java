@@ -1,5 +1,7 @@
 package braid.monitor;
 
+import braid.compaction.CompactionProtocol.ValueTroubles;
+import braid.compaction.CompactionProtocol.ListValueTroubles;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.RetentionRules;
@@ -68,7 +70,7 @@ final class Probe {
     CompletableFuture<Seen> look(int cellPartitions) {
         return cellPartitions > 0
                 ? CompletableFuture.completedFuture(traffic(cellPartitions))
-                : freeBytes().thenApply(this::health);
+                : freeBytes().thenCombine(context.peers().call(context.self(), new ListValueTroubles()), this::health);
     }
 
     CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
@@ -136,12 +138,10 @@ final class Probe {
                 tallies.tables(),
                 tallies.feeds(),
                 List.of(),
-                false,
-                false,
-                false);
+                false, false, false, List.of());
     }
 
-    private Seen health(long free) {
+    private Seen health(long free, ValueTroubles valueTroubles) {
         List<Shard> all = shards.all();
         List<String> groups = new ArrayList<>();
         List<Integer> crowded = new ArrayList<>();
@@ -166,7 +166,7 @@ final class Probe {
                 isCalm(),
                 describe(led()),
                 all.stream()
-                        .filter(shard -> !shard.logs().history().damage().isEmpty())
+                        .filter(shards::hasDamage)
                         .map(Shard::id)
                         .toList(),
                 groups,
@@ -178,7 +178,7 @@ final class Probe {
                 context.counters()
                         .rollbackSigns()
                         .isUnexplained(catalog.recoveries().size()),
-                context.counters().waitingProducers().anyLately());
+                context.counters().waitingProducers().anyLately(), valueTroubles.all());
     }
 
     private boolean isCalm() {

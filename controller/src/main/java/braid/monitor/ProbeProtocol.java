@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.compaction.CompactionProtocol.ValueTrouble;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.protocol.MonitorProtocol.Summary;
@@ -47,7 +48,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Use> heaviest,
             boolean droppedProducers,
             boolean rolledBack,
-            boolean waitingProducers)
+            boolean waitingProducers, List<ValueTrouble> valueTroubles)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a size has trimmed it: whole, and in single tables. */

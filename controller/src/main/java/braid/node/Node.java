@@ -1,5 +1,6 @@
 package braid.node;
 
+import braid.compaction.Compaction;
 import braid.access.Access;
 import braid.access.Security;
 import braid.catalog.CatalogCopy;
@@ -115,6 +116,7 @@ public final class Node {
                 .start();
         RelayAssigner.start(context, router);
         upkeep.start(shards);
+Compaction.start(context, shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
         GroupRouter.start(context, shards, access::tokenOf);

@@ -309,7 +309,8 @@ final class HiddenFeedsTest {
                         "GetStats",
                         "WhoAmI",
                         // It needs a right for each table that it names, and this one names none.
-                        "ReadRetentions",
+                        "ListKeptTables",
+"ReadRetentions",
                         // Cut down to the token's rights.
                         "Produce",
                         "ListFeeds",
@@ -440,6 +441,8 @@ final class HiddenFeedsTest {
         assertThat(isForbidden(reader.previewDropTable("wages"))).isTrue();
         assertThat(isForbidden(reader.dropTable(drop))).isTrue();
         assertThat(isForbidden(reader.retentionsOf(List.of("orders")))).isTrue();
+assertThat(isForbidden(reader.tablesKeepingLatest(List.of("orders")))).isTrue();
+assertThat(isForbidden(reader.keepLatest("wages"))).isTrue();
         assertThat(world.await(reader.retentionsOf(List.of("wages")))).containsExactly(TableRetention.DEFAULT);
     }
 }

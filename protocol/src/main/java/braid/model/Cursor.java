@@ -33,6 +33,9 @@ public record Cursor(
     /** Added to the stored start of a cursor that follows moves and has no epoch. It comes after all that decides the order. */
     private static final long FOLLOWS_MOVES = Long.MIN_VALUE;
 
+/** The stored start of a cursor within a snapshot, whose stamp follows from the position. */
+private static final long IN_SNAPSHOT = Long.MAX_VALUE;
+
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     private static final String SORTED = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 
@@ -64,13 +67,18 @@ public record Cursor(
         if (!position.nearestValid().equals(position)) {
             throw damaged("no stream has " + position);
         }
-        if (lineage.recoveries() < 0 || lineage.earliestAt() < 0) {
+        if (lineage.recoveries() < 0 || !lineage.allows(position)) {
             throw damaged("its count of recoveries or its start is negative");
         }
     }
 
     public int recoveries() {
         return lineage.recoveries();
+    }
+
+    /** Returns whether it lies within a snapshot, so that more rows or the snapshot's mark follow. */
+    public boolean isInSnapshot() {
+        return lineage.isInSnapshot();
     }
 
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
@@ -118,7 +126,7 @@ public record Cursor(
         out.writeFixed(lineage.recoveries(), 2);
         out.writeFixed(lineage.leaderEpoch(), 4);
         boolean isMarked = needsMark(stream, lineage, firstLayout) && !hidesLayout;
-        out.writeFixed(lineage.earliestAt() | (isMarked ? FOLLOWS_MOVES : 0), 8);
+        out.writeFixed((isInSnapshot() ? IN_SNAPSHOT : lineage.earliestAt()) | (isMarked ? FOLLOWS_MOVES : 0), 8);
         out.writeFixed(out.view().checksum(), 4);
         return out.toArray();
     }
@@ -136,7 +144,8 @@ public record Cursor(
         int recoveries = (int) in.readFixed(2);
         int epoch = bytes.length == SHORT_BYTES ? Lineage.UNKNOWN_EPOCH : (int) in.readFixed(4);
         long start = bytes.length == SHORT_BYTES ? Stamps.NONE : in.readFixed(8);
-        Lineage lineage = new Lineage(recoveries, epoch, start & ~FOLLOWS_MOVES);
+        long earliestAt = start & ~FOLLOWS_MOVES;
+Lineage lineage = new Lineage(recoveries, epoch, earliestAt == IN_SNAPSHOT ? -(position.completeStamp() + 1) : earliestAt);
         boolean isMarked = (start & FOLLOWS_MOVES) != 0;
         boolean firstLayout = stream >= FIRST_LAYOUT;
         if ((int) in.readFixed(4) != new Bytes(bytes, 0, bytes.length - 4).checksum()) {

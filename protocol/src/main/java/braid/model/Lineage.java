@@ -8,7 +8,8 @@ package braid.model;
  * @param leaderEpoch the {@link #sum} of the random ids of the terms in which the view's shards closed the position's
  *     stamp, or {@link #UNKNOWN_EPOCH}. Two logs that closed a stamp in the same term are equal up to there. A stream adds {@linkplain #withHandOffs its hand-offs}.
  * @param earliestAt for a reader that began at the earliest change, the stamp at which it did; otherwise {@link
- *     Stamps#NONE}. What retention had given up by then is not part of its stream.
+ *     Stamps#NONE}. What retention had given up by then is not part of its stream. Within a snapshot it is the negative of the
+ *     {@linkplain #snapshotStamp snapshot's stamp}.
  */
 public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
     /** Vouches for nothing, as for a start by time, which has seen no change. */
@@ -51,6 +52,26 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
         return one != other && one != UNKNOWN_EPOCH && other != UNKNOWN_EPOCH;
     }
 
+    /** Returns whether the position is within a snapshot, and so has not reached the mark at its end. */
+    public boolean isInSnapshot() {
+        return earliestAt < Stamps.NONE;
+    }
+
+    /**
+     * Returns the stamp as of which a snapshot has its tables. Its rows take the place of that stamp's changes: each has this stamp,
+     * and the partition and sequence number of the put that it comes from.
+     */
+    public long snapshotStamp() {
+        return -earliestAt;
+    }
+
+    /** Returns whether a reader can have a position with this start. A snapshot's begin just below its stamp, and end with that. */
+    public boolean allows(Position position) {
+        return !isInSnapshot()
+                || (snapshotStamp() > 1
+                        && (position.stamp() == snapshotStamp() || position.equals(Position.passed(snapshotStamp() - 1))));
+    }
+
     public boolean hasEpoch() {
         return leaderEpoch != UNKNOWN_EPOCH;
     }
@@ -66,7 +87,7 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
 
     /** Forgets the start once a position has reached it, since from there on all readers have the same stream. */
     public Lineage at(Position position) {
-        return earliestAt != Stamps.NONE && position.completeStamp() >= earliestAt
+        return earliestAt != Stamps.NONE && position.completeStamp() >= Math.abs(earliestAt)
                 ? new Lineage(recoveries, leaderEpoch, Stamps.NONE)
                 : this;
     }

@@ -185,6 +185,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         LOST_CHANGES,
         ROLLED_BACK,
         GROUPS_IN_DOUBT,
-        TABLE_DROPPED
-    }
+        TABLE_DROPPED,
+SNAPSHOT_INCOMPLETE,
+COMPACTION_STALLED
+}
 }

@@ -99,7 +99,9 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         /** Before the changes of a time. Unless that is in the future, it is also below every write sent after the reply. */
         TIME,
         /** The same for a time so long ago. */
-        AGE
+        AGE,
+        /** Before the rows of a {@linkplain Lineage#snapshotStamp snapshot} as of {@link #LATEST}. */
+        SNAPSHOT
     }
 
     /**

@@ -9,7 +9,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Changing how much of a table is kept, and dropping it. Tags 1240 to 1249. Every request is safe to repeat. */
+/** Changing how much of a table is kept, and dropping it. Tags 1240 to 1249, and 1480 to 1482. Every request is safe to repeat. */
 public final class TableProtocol implements Vocabulary.Protocol {
     @Tag(1240)
     public record ReadRetentions(List<String> tables) implements Request<Retentions> {}
@@ -60,4 +60,19 @@ public final class TableProtocol implements Vocabulary.Protocol {
     /** Does nothing if the table with this identity is gone, whatever has its name now. */
     @Tag(1247)
     public record DropTable(long ticket, String table, long identity) implements Request<Done> {}
+
+    /**
+     * Has a table keep each key's latest value beyond retention, or deletes those values.
+     *
+     * @param complete takes the values for the whole table, though changes were trimmed before they were kept
+     */
+    @Tag(1480)
+    public record SetKeeping(long ticket, String table, boolean latest, boolean complete) implements Request<Done> {}
+
+    @Tag(1481)
+    public record ListKeptTables(List<String> among) implements Request<KeptTables> {}
+
+    /** Those of the named tables that keep their latest values. */
+    @Tag(1482)
+    public record KeptTables(List<String> tables) implements Message {}
 }

@@ -71,6 +71,11 @@ public interface Environment {
     /** Returns whether the nodes within reach have just been asked if the cluster has given this replica up, and otherwise begins that. */
     boolean hasAskedAround();
 
+    /** Returns whether the files that the log names are here. If not, they are on their way, and a flush follows. */
+    default boolean hasNamedFiles() {
+        return true;
+    }
+
     RandomGenerator random();
 
     Budgets budgets();

@@ -139,7 +139,7 @@ final class Following {
         if (leader == Raft.NO_LEADER) {
             return;
         }
-        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex && isRemembered()) {
+        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex && isRemembered() && self.environment.hasNamedFiles()) {
             self.becomeTrusted();
             self.ceaseToBeCopied();
             ackDue = true;

@@ -64,6 +64,7 @@ final class HostedReplica implements Replica {
     private final ApplyDelay laziness;
     private boolean awaited;
     private @Nullable Fetch fetchDue;
+private @Nullable CompletableFuture<?> namedFiles;
     /** From the start of a fetch until the state machine has the checkpoint. */
     private boolean installing;
 
@@ -459,6 +460,24 @@ final class HostedReplica implements Replica {
                 && standing.holdsFor(this);
     }
 
+    /** Returns whether they are here. A copy that has failed is begun anew. */
+private boolean fetchNamedFiles() {
+        if (isInstalling()) {
+            return false;
+        }
+        if (namedFiles == null || namedFiles.isCompletedExceptionally()) {
+            namedFiles = machine.fetchNamedFiles();
+            if (!namedFiles.isDone()) {
+                Futures.whenDone(node.loop(), namedFiles, here -> touch(), refusal -> touch());
+            }
+        }
+        boolean areHere = namedFiles.isDone() && !namedFiles.isCompletedExceptionally();
+        if (areHere) {
+            namedFiles = null;
+        }
+        return areHere;
+    }
+
     private void startFetch(Fetch fetch) {
         LOG.info("The replica of {} is catching up from the checkpoint of node {}", name(), fetch.fromNode);
         fetchDue = null;
@@ -516,6 +535,11 @@ final class HostedReplica implements Replica {
         }
 
         @Override
+public boolean hasNamedFiles() {
+return fetchNamedFiles();
+}
+
+@Override
         public void wake() {
             touch();
         }

@@ -31,6 +31,8 @@ final class ReplicaIo implements Environment {
 
         long coldStartAfter();
 
+boolean hasNamedFiles();
+
         void wake();
     }
 
@@ -142,6 +144,11 @@ final class ReplicaIo implements Environment {
     public void fetch(Checkpoint checkpoint, int fromNode) {
         owner.fetch(checkpoint, fromNode);
     }
+
+@Override
+public boolean hasNamedFiles() {
+return owner.hasNamedFiles();
+}
 
     @Override
     public int termIdAt(long stamp) {

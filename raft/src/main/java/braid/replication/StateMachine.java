@@ -34,6 +34,11 @@ public interface StateMachine {
      */
     CompletableFuture<Void> fetch(Checkpoint checkpoint, int fromNode);
 
+    /** Copies any files that the state or the log names and this node lacks. A follower has not caught up before. */
+    default CompletableFuture<?> fetchNamedFiles() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Replaces the whole state by a checkpoint that has been fetched. */
     void restore(Checkpoint checkpoint);
 

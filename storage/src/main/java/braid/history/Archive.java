@@ -44,6 +44,7 @@ public final class Archive {
     private final Set<Sealer> waitingForRoom = new HashSet<>();
     private final Map<Integer, WatchedWorker> writeLanes = new HashMap<>();
     private final Map<Integer, ReadLane> readLanes = new HashMap<>();
+private final Map<String, WatchedWorker> otherLanes = new HashMap<>();
     private int waitingReads;
     private long editions;
     private long bytesRewritten;
@@ -107,7 +108,7 @@ public final class Archive {
     }
 
     public boolean areWritesHung() {
-        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung);
+        return writeLanes.values().stream().anyMatch(WatchedWorker::isHung) || otherLanes.values().stream().anyMatch(WatchedWorker::isHung);
     }
 
     public boolean areReadsHung() {
@@ -130,7 +131,7 @@ public final class Archive {
         return dates.get();
     }
 
-    Disk disk() {
+    public Disk disk() {
         return disk;
     }
 
@@ -140,6 +141,11 @@ public final class Archive {
 
     long nextEdition() {
         return ++editions;
+    }
+
+    /** Returns a worker for files of other kinds. If its jobs hang on the {@link #disk}, that counts as a hung write. */
+    public Worker watchedWorker(String name) {
+        return otherLanes.computeIfAbsent(name, this::watched);
     }
 
     /** Returns the one worker that changes a shard's files. */

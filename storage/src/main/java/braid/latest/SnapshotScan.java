@@ -1,5 +1,6 @@
 package braid.latest;
 
+import java.util.function.LongSupplier;
 import braid.host.Disk;
 import braid.model.Piece;
 import braid.model.Position;
@@ -26,17 +27,11 @@ public final class SnapshotScan {
      * The rows of a table's files that follow a position and come before a partition, as of that position's stamp.
      *
      * @param prefixes if not empty, only keys that start with one of these are wanted
-     * @param isOfLog whether the rows are wanted as a compacted log: with the deletes, and each with its own stamp
      */
-    public record Query(
-            List<ValueFile> files, Position after, long endPartition, List<String> prefixes, boolean isOfLog) {
-        public Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {
-            this(files, after, endPartition, prefixes, false);
-        }
-    }
+public record Query(List<ValueFile> files, Position after, long endPartition, List<String> prefixes) {}
 
-    /**
-     * Some rows. Those of a snapshot all have the query's stamp, and those of a log are all of one partition.
+/**
+     * Some rows, which all have the query's stamp.
      *
      * @param reached where the next read begins, or null if nothing is left
      */
@@ -46,13 +41,13 @@ public final class SnapshotScan {
 
     private final Disk disk;
     private final KeyTable table;
-    private final long mostHeldBytes;
+    private final LongSupplier mostHeldBytes;
     private final Map<Query, Paused> paused = new LinkedHashMap<>();
     private final ByteWriter body = new ByteWriter();
     private long heldBytes;
     private long reads;
 
-    public SnapshotScan(Disk disk, KeyTable table, long mostHeldBytes) {
+    public SnapshotScan(Disk disk, KeyTable table, LongSupplier mostHeldBytes) {
         this.disk = disk;
         this.table = table;
         this.mostHeldBytes = mostHeldBytes;
@@ -72,22 +67,16 @@ public final class SnapshotScan {
         body.clear();
         for (int seen = 0; rows.hasRow() && body.size() < maxBytes && seen < MOST_ROWS_A_READ; seen++, rows.next()) {
             Rows row = rows.row();
-            if (query.isOfLog && seen > 0 && row.partition != partition) {
-                break;
-            }
             partition = row.partition;
             sequence = row.sequence;
-            if (query.isOfLog && row.stamp > point && partition + 1 == query.endPartition) {
-                return new Found(piecesOf(piece), null);
-            }
             if (point < rows.until()
                     && row.stamp <= point
-                    && (query.isOfLog || !row.isDelete)
+                    && !row.isDelete
                     && hasPrefix(row, prefixes)) {
                 int start = body.size();
                 row.writeKey(body);
                 row.writeSections(body);
-                piece.add(query.isOfLog ? row.stamp : point, partition, sequence, 1, body.size() - start);
+                piece.add(point, partition, sequence, 1, body.size() - start);
             }
         }
         List<Piece> pieces = piecesOf(piece);
@@ -95,21 +84,11 @@ public final class SnapshotScan {
             return new Found(pieces, null);
         }
         Position reached = new Position(point, partition, sequence);
-        pause(new Query(query.files, reached, query.endPartition, query.prefixes, query.isOfLog), rows);
+        pause(new Query(query.files, reached, query.endPartition, query.prefixes), rows);
         return new Found(pieces, reached);
     }
 
-    /** Returns the sequence number of a partition's last row up to a stamp, or 0. It reads no values. */
-    public long lastSequenceThrough(List<ValueFile> files, long partition, long stamp) {
-        long last = 0;
-        for (int i = files.size() - 1; i >= 0 && last == 0; i--) {
-            Rows row = FileRows.of(disk, files.get(i)).after(partition, 0);
-            for (; row.partition == partition && row.stamp <= stamp; row.next()) {
-                last = row.sequence;
-            }
-        }
-        return last;
-    }
+
 
     private List<Piece> piecesOf(Piece.Builder piece) {
         return body.size() == 0 ? List.of() : List.of(piece.build(body.view()).compressedForSending());
@@ -134,7 +113,7 @@ public final class SnapshotScan {
     private void pause(Query next, ResolvedRows rows) {
         long bytes = rows.heldBytes();
         for (Iterator<Paused> oldest = paused.values().iterator();
-                heldBytes + bytes > mostHeldBytes && oldest.hasNext();
+                heldBytes + bytes > mostHeldBytes.getAsLong() && oldest.hasNext();
                 oldest.remove()) {
             Paused other = oldest.next();
             if (reads - other.atRead < PATIENCE_READS) {

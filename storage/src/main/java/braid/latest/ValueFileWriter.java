@@ -1,6 +1,5 @@
 package braid.latest;
 
-import braid.host.Background;
 import braid.host.Disk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -46,8 +45,7 @@ final class ValueFileWriter {
     private long written;
     private long rows;
     private long firstDelete = Long.MAX_VALUE;
-    private long firstTombstone = Long.MAX_VALUE;
-    private long firstStamp = Long.MAX_VALUE;
+    
     private long partition;
     private long sequence;
     private long stamp;
@@ -58,8 +56,7 @@ final class ValueFileWriter {
         unwritten.writeByte(VERSION);
     }
 
-    /** A delete that {@code hidesValues} may have earlier values of its key in this file or another. */
-    void add(Rows row, long until, boolean hidesValues) throws IOException {
+    void add(Rows row, long until) throws IOException {
         if (keys.size() == 0) {
             beginBlock();
         }
@@ -74,10 +71,8 @@ final class ValueFileWriter {
         sequence = row.sequence;
         stamp = row.stamp;
         rows++;
-        firstDelete = row.isDelete && hidesValues ? Math.min(firstDelete, stamp) : firstDelete;
-        firstTombstone = row.isDelete && !hidesValues ? Math.min(firstTombstone, stamp) : firstTombstone;
-        firstStamp = Math.min(firstStamp, stamp);
-        if (keys.size() + sections.size() >= BLOCK_BYTES) {
+        firstDelete = row.isDelete ? Math.min(firstDelete, stamp) : firstDelete;
+if (keys.size() + sections.size() >= BLOCK_BYTES) {
             endBlock();
         }
     }
@@ -99,7 +94,7 @@ final class ValueFileWriter {
         }
         write(unwritten.size());
         file.finish();
-        return new ValueFile(name, written, indexAt, rows, firstDelete, firstTombstone, firstStamp);
+        return new ValueFile(name, written, indexAt, rows, firstDelete);
     }
 
     private long length() {
@@ -136,7 +131,7 @@ final class ValueFileWriter {
     }
 
     private Bytes compressAndDescribe(ByteWriter part) {
-        Background.giveWay();
+        
         Codec.Compressed small = Codec.ZSTD.compress(part.view());
         unwritten.writeByte(small.codec().number());
         unwritten.writeFixed(small.bytes().length(), Integer.BYTES);

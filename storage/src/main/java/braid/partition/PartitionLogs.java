@@ -215,6 +215,11 @@ public final class PartitionLogs {
         return live.lastStamp();
     }
 
+    /** Returns the stamp of a table's last change, or 0. */
+    public long lastStampOf(int table) {
+        return live.lastStampsByTable(PartitionSet.ofTables(table), 0).getOrDefault(table, 0L);
+    }
+
     /** Returns the ids of those of some tables that have changed after a stamp, at no cost for the others. */
     public IntStream tablesChangedAfter(PartitionSet tables, long stamp) {
         return live.lastStampsByTable(tables, stamp).keySet().stream().mapToInt(id -> id);

@@ -1,5 +1,7 @@
 package braid.partition;
 
+import braid.host.Disk;
+import braid.host.Worker;
 import braid.history.Archive;
 import braid.history.Manifest;
 import braid.history.RunningClock;
@@ -67,6 +69,15 @@ public final class Storage {
     /** Returns whether a window has found no room on the disk, and is waiting for it. */
     public boolean isWaitingForRoom() {
         return archive.isWaitingForRoom();
+    }
+
+    /** Returns a worker for other files, whose jobs on the {@link #watchedDisk} count toward {@link #isHung}. */
+    public Worker watchedWorker(String name) {
+        return archive.watchedWorker(name);
+    }
+
+    public Disk watchedDisk() {
+        return archive.disk();
     }
 
     /** Returns whether a read or a write of a history file has not ended for seconds. */

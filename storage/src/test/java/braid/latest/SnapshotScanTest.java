@@ -126,7 +126,7 @@ final class SnapshotScanTest {
             }
         }
         merge(0);
-        SnapshotScan scan = new SnapshotScan(disk, keys, 0);
+        SnapshotScan scan = new SnapshotScan(disk, keys, () -> 0);
         for (int sequence = 0; sequence < 2_199; sequence += 7) {
             SnapshotScan.Query query = new SnapshotScan.Query(files, new Position(1, 0, sequence), 1, List.of());
             assertThat(scan.read(query, 1).reached()).isEqualTo(new Position(1, 0, sequence + 1));
@@ -192,7 +192,7 @@ final class SnapshotScanTest {
     }
 
     private List<Put> read(Position after, int bytesARead) {
-        SnapshotScan scan = new SnapshotScan(disk, keys, 1 << 20);
+        SnapshotScan scan = new SnapshotScan(disk, keys, () -> 1 << 20);
         List<Put> rows = new ArrayList<>();
         ChangeFormat change = new ChangeFormat();
         for (Position at = after; at != null; ) {

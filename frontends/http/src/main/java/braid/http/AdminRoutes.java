@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.json.Keep;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -77,9 +78,8 @@ final class AdminRoutes {
                 "partition_by",
                 "streams",
                 "partitioner",
-                "unaligned",
-                "retention",
-                "retention_size");
+                "unaligned", "keep", "retention", "retention_size");
+Keep keep = body.optionalText("keep").map(Keep::parse).orElse(Keep.CHANGES);
         TableRetention retention = retention(body).forNewTable();
         String partitionBy = body.optionalText("partition_by").orElse(TableView.BY_KEY);
         Partitioner partitioner =
@@ -91,7 +91,7 @@ final class AdminRoutes {
                 partitionBy,
                 streams(body),
                 partitioner);
-        exchange.reply(CREATED, table.thenApply(own -> TableView.of(own, retention)));
+        exchange.reply(CREATED, table.thenCompose(own -> keep.applyToNew(admin(exchange), own)).thenApply(own -> TableView.of(own, retention, keep)));
     }
 
     private static Admin creator(Exchange exchange, Body body) {
@@ -99,11 +99,11 @@ final class AdminRoutes {
     }
 
     private static void setTable(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "partitioner", "retention", "retention_size", "force");
+        Body body = new Body(exchange, "partitioner", "keep", "complete", "retention", "retention_size", "force");
         TableChangeView.Asked asked = new TableChangeView.Asked(
                 exchange.name(),
                 retention(body),
-                body.optionalText("partitioner").map(Partitioner::parse).orElse(null),
+                body.optionalText("partitioner").map(Partitioner::parse).orElse(null),body.optionalText("keep").map(Keep::parse).orElse(null), body.flag("complete"),
                 body.flag("force"));
         exchange.reply(OK, TableChangeView.run(exchange.client(), admin(exchange), asked));
     }

@@ -74,7 +74,7 @@ abstract sealed class Answer {
 
     final ReadPosition.View progressTo(ReadPosition place) {
         given = place.cursor();
-        return viewOf(ReadPosition.at(place.cursor()), false);
+        return viewOf(new ReadPosition(place.cursor(), null, null, place.endsSnapshot()), false);
     }
 
     final int unsentBytes() {
@@ -186,7 +186,7 @@ abstract sealed class Answer {
         /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
         void progress(ReadPosition place) throws IOException {
-            addEvent("progress", progressTo(place));
+            addEvent(place.endsSnapshot() ? "snapshot_complete" : "progress", progressTo(place));
             send(false);
         }
 

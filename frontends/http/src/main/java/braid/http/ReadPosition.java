@@ -1,5 +1,6 @@
 package braid.http;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import braid.json.ChangeWriter;
@@ -19,14 +20,18 @@ import org.jspecify.annotations.Nullable;
  *     is given the cursor that leads past the hand-off instead.
  */
 record ReadPosition(
-        Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+        Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor, boolean endsSnapshot) {
+ReadPosition(Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+this(cursor, handOff, waitingFor, false);
+}
+
     @JsonInclude(NON_NULL)
     record View(
             String cursor,
             String completeThrough,
             boolean finished,
             @Nullable HandOffView handOff,
-            @Nullable String trimmedThrough) {}
+            @Nullable String trimmedThrough, @JsonInclude(NON_DEFAULT) boolean snapshot, @JsonInclude(NON_DEFAULT) boolean snapshotComplete) {}
 
     @JsonInclude(NON_NULL)
     record HandOffView(
@@ -47,7 +52,7 @@ record ReadPosition(
         long whole = Stamps.ofMillis(Stamps.toMillis(Math.max(complete, complete + 1))) - 1;
         String time = ChangeWriter.time(
                 Instant.ofEpochMilli(Stamps.toMillis(Math.max(Stamps.NONE, whole)) - dates.leadAt(complete)));
-        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff), trimmedThrough);
+        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff), trimmedThrough, cursor.isInSnapshot(), endsSnapshot);
     }
 
     private HandOffView viewOf(HandOff at) {

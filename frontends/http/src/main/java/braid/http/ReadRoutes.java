@@ -132,7 +132,7 @@ final class ReadRoutes {
         Body body = new Body(exchange, "feed", "name", "from", "session", "min_epoch");
         String feed = body.text("feed");
         Start start = Starts.withoutCursor(body.optionalText("from").orElse("earliest"))
-                .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
+                .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest, snapshot or a time."));
         Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
         Optional<String> name = body.optionalText("name");
         long minEpoch =

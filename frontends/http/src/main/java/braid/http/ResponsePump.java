@@ -127,7 +127,7 @@ final class ResponsePump {
         this.order = group == null ? null : group.orderOf(open, places.values());
         this.held = exchange.newShare(this::onEvicted);
         for (ReadPosition place : open.places()) {
-            places.put(place.cursor().stream(), place);
+            places.put(place.cursor().stream(), place.endsSnapshot() ? ReadPosition.at(place.cursor()) : place);
             starts.put(place.cursor().stream(), place.cursor());
         }
         exchange.onEnd(held::close);
@@ -283,6 +283,10 @@ final class ResponsePump {
             onHandOff(from.cursor(), handOff);
             return false;
         }
+if (from.endsSnapshot()) {
+onSnapshotComplete(from);
+return false;
+}
         places.put(
                 from.stream(), ReadPosition.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
@@ -295,6 +299,18 @@ final class ResponsePump {
                             .orElseThrow()));
         }
         return true;
+    }
+
+    /** A page ends at a snapshot's mark, so that it has either rows or changes of a stream, and can show the mark. */
+    private void onSnapshotComplete(Batch mark) throws IOException {
+        ReadPosition place = new ReadPosition(mark.cursor(), null, null, true);
+        if (query.isPage()) {
+            places.put(mark.stream(), place);
+            end(reader.isFinished() && !isAtHandOff());
+        } else {
+            places.put(mark.stream(), ReadPosition.at(mark.cursor()));
+            answer.progress(place);
+        }
     }
 
     /**

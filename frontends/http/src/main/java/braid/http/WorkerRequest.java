@@ -71,7 +71,7 @@ final class WorkerRequest {
     private record PageEnding(
             Commit commit,
             boolean finished,
-            @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
+            @JsonInclude(NON_NULL) @Nullable String trimmedThrough, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> snapshotsComplete) {}
 
     record Joined(
             String worker, @JsonInclude(NON_NULL) @Nullable String trimmedThrough) {}
@@ -414,8 +414,9 @@ final class WorkerRequest {
                     .map(ReadPosition::cursor)
                     .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
                     .toList();
-            ((Answer.Page) answer)
-                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough()));
+            List<Integer> atMarks = places.stream().filter(ReadPosition::endsSnapshot).map(place -> place.cursor().stream()).toList();
+((Answer.Page) answer)
+                    .endWith(new PageEnding(new Commit(id.toString(), streams), finished, exchange.trimmedThrough(), atMarks));
         }
     }
 }

@@ -33,7 +33,7 @@ public final class ChangeParser {
 
     /** What a reader is told besides. A write checks the table, and ignores the rest unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS =
-            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor", Salvaged.FIELD);
+            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "snapshot", "cursor", Salvaged.FIELD);
 
     /** A value is saved as it is written, also if a name repeats in it. */
     private static final JsonFactory FACTORY = Json.FACTORY

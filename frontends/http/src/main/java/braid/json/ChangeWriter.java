@@ -82,7 +82,10 @@ public final class ChangeWriter {
         if (bytes.hasTimestamp()) {
             json.writeNumberField("timestamp", bytes.timestamp());
         }
-        field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
+        if (change.isInSnapshot()) {
+json.writeBooleanField("snapshot", true);
+}
+field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
         json.writeEndObject();
     }
 

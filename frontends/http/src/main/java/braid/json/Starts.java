@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Where to start reading, as users write it. */
 public final class Starts {
     public static final String CHOICES =
-            "earliest, latest, a time such as 2027-01-05T09:30:00Z, an age such as 15m, or a cursor";
+            "earliest, latest, snapshot, a time such as 2027-01-05T09:30:00Z, an age such as 15m, or a cursor";
 
     private Starts() {}
 
@@ -24,6 +24,8 @@ public final class Starts {
             return Optional.of(Start.earliest());
         } else if (text.equals("latest")) {
             return Optional.of(Start.latest());
+} else if (text.equals("snapshot")) {
+return Optional.of(Start.snapshot());
         } else if (text.matches("\\d.{0,39}")) {
             return Optional.of(Times.moment(text, Start::at, Start::ago));
         }

@@ -22,17 +22,19 @@ public record TableChangeView(
         @JsonUnwrapped TableView table,
         boolean applied,
         @Nullable RemovalView removes) {
-    /** What a user has asked for. A null partitioner stays as it is. */
+    /** What a user has asked for. What is null stays as it is. */
     public record Asked(
             String table,
             RetentionChoice retention,
             @Nullable Partitioner partitioner,
-            boolean force) {}
+            @Nullable Keep keep, boolean complete, boolean force) {}
 
     public static CompletableFuture<TableChangeView> run(BraidClient client, Admin admin, Asked asked) {
         Arguments.require(
-                asked.partitioner != null || !asked.retention.isEmpty(),
-                "Give a retention, a retention size or a partitioner.");
+                asked.partitioner != null || asked.keep != null || !asked.retention.isEmpty(),
+"Give a retention, a retention size, what to keep or a partitioner.");
+Arguments.require(!asked.complete || asked.keep == Keep.LATEST, "Only a table that keeps its latest values can be declared complete.");
+Arguments.require(asked.keep != Keep.CHANGES || asked.force, "That would delete for good all values of table '%s' that are past retention. Force it if you are sure.", asked.table);
         CompletableFuture<@Nullable RetentionChange> previewed = asked.retention.isEmpty()
                 ? completedFuture(null)
                 : admin.previewRetention(asked.table, asked.retention.millis(), asked.retention.bytes())
@@ -47,7 +49,7 @@ public record TableChangeView(
                 }));
     }
 
-    /** The partitioner comes first, so that history stays if it is refused. */
+    /** The retention comes last, so that history stays if another part is refused, and no value goes before it is kept. */
     private static CompletableFuture<TableChangeView> apply(
             BraidClient client,
             Admin admin,
@@ -57,6 +59,10 @@ public record TableChangeView(
         CompletableFuture<Feed> own = asked.partitioner == null
                 ? client.describe(asked.table)
                 : admin.setPartitioner(asked.table, asked.partitioner);
+Keep keep = asked.keep;
+if (keep != null) {
+own = own.thenCompose(feed -> keep.applyTo(admin, asked.table, asked.complete).thenApply(done -> feed));
+}
         return look(
                 change == null
                         ? own

@@ -1,5 +1,6 @@
 package braid.json;
 
+import java.util.Set;
 import braid.client.Admin;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -20,7 +21,7 @@ public record TableView(
         String partitioner,
         boolean kafkaTopic,
         String retention,
-        String retentionSize) {
+        String retentionSize, String keep) {
     /** How a table is partitioned unless a prefix is named. */
     public static final String BY_KEY = "key";
 
@@ -44,20 +45,19 @@ public record TableView(
         return admin.createPinnedTable(name, partitions, partitioner);
     }
 
-    /** Looks up the retentions of the tables among some feeds. */
+    /** Looks up what the tables among some feeds keep. */
     public static CompletableFuture<List<TableView>> ofTablesAmong(List<Feed> feeds, Admin admin) {
         List<Feed> tables = feeds.stream().filter(Feed::isTable).toList();
-        return admin.retentionsOf(tables.stream().map(Feed::name).toList())
-                .thenApply(retentions -> IntStream.range(0, tables.size())
-                        .mapToObj(at -> of(tables.get(at), retentions.get(at)))
-                        .toList());
+        List<String> names = tables.stream().map(Feed::name).toList();
+return admin.retentionsOf(names).thenCombine(admin.tablesKeepingLatest(names).thenApply(Set::copyOf), (retentions, kept) -> IntStream.range(0, tables.size())
+.mapToObj(at -> of(tables.get(at), retentions.get(at), kept.contains(names.get(at)) ? Keep.LATEST : Keep.CHANGES)).toList());
     }
 
     public static CompletableFuture<TableView> lookUp(Feed own, Admin admin) {
         return ofTablesAmong(List.of(own), admin).thenApply(one -> one.get(0));
     }
 
-    public static TableView of(Feed own, TableRetention retention) {
+    public static TableView of(Feed own, TableRetention retention, Keep keep) {
         Table table = own.tables().get(0);
         String by = table.delimiter().isEmpty() ? BY_KEY : BY_PREFIX + table.delimiter();
         return new TableView(
@@ -68,7 +68,7 @@ public record TableView(
                 own.partitioner().word(),
                 own.hasTopic(),
                 retention.timeInWords(),
-                retention.sizeInWords());
+                retention.sizeInWords(), keep.word());
     }
 
     /** Returns the delimiter that a value of {@link #partitionBy} stands for. */

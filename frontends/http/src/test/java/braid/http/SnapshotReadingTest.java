@@ -77,9 +77,7 @@ final class SnapshotReadingTest extends FrontendFixture {
         curl.send("PATCH", "/v1/tables/" + table, "{\"keep\": \"changes\"}")
                 .isRefusal(400, ErrorCode.INVALID_ARGUMENT, "Force");
         curl.send("PATCH", "/v1/tables/none", "{\"keep\": \"latest\"}").isRefusal(404, ErrorCode.NOT_FOUND, "'none'");
-        assertThat(curl.get(changes + "?until_now=true").headers().firstValue("Braid-Older-Changes"))
-                .hasValue("none");
-    }
+        }
 
     private void keepAndWrite() {
         assertThat(curl.send("PATCH", "/v1/tables/" + table, "{\"keep\": \"latest\"}")

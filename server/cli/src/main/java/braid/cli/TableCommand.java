@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.json.Keep;
 import braid.client.BraidClient;
 import braid.json.TableChangeView;
 import braid.json.TableView;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
         })
 final class TableCommand {
     private static final String PARTITIONERS = "murmur2|crc32|fnv1a|any|auto";
+private static final String KEEP = "Only the changes within retention, or also each key's latest value for good, for --from snapshot.";
 
     private static String text(List<TableView> tables) {
         return Output.table(
@@ -37,7 +39,7 @@ final class TableCommand {
                         "STREAMS",
                         "PARTITIONER",
                         "RETENTION",
-                        "RETENTION SIZE"),
+                        "RETENTION SIZE", "KEEPS"),
                 tables.stream()
                         .map(table -> List.of(
                                 table.name(),
@@ -46,7 +48,7 @@ final class TableCommand {
                                 table.streams(),
                                 table.partitioner(),
                                 table.retention(),
-                                table.retentionSize()))
+                                table.retentionSize(), table.keep()))
                         .toList());
     }
 
@@ -90,6 +92,9 @@ final class TableCommand {
         @Mixin
         FeedCommand.Unaligned unaligned = new FeedCommand.Unaligned();
 
+@Option(names = "--keep", paramLabel = "changes|latest", description = KEEP + " Default: changes.")
+String keep = Keep.CHANGES.word();
+
         @Mixin
         RetentionOptions retention = new RetentionOptions();
 
@@ -97,14 +102,15 @@ final class TableCommand {
         void run(BraidClient client) {
             int byDefault = partitionBy.equals(TableView.BY_PRODUCER) ? streams.count() : DEFAULT_PARTITIONS;
             TableRetention kept = retention.choice().forNewTable();
-            Feed own = client.await(TableView.create(
+            Keep values = Keep.parse(keep);
+Feed own = client.await(TableView.create(
                     unaligned.adminOf(client).keeping(kept),
                     name,
                     partitions == null ? byDefault : partitions,
                     partitionBy,
                     streams.count(),
                     Partitioner.parse(partitioner)));
-            TableView table = TableView.of(own, kept);
+            TableView table = TableView.of(client.await(values.applyToNew(client.admin(), own)), kept, values);
             output().print(
                             table,
                             "Created table %s with %s. Its own feed has %s.%s"
@@ -122,7 +128,7 @@ final class TableCommand {
                 "Change what a table keeps, or by which hash its Kafka producers must place keys.",
                 "A retention that keeps less is only previewed, unless you say --force."
             },
-            footer = {"  braid table set clicks --retention 1h --force", "  braid table set replies --partitioner any"})
+            footer = {"  braid table set orders --keep latest", "  braid table set clicks --retention 1h --force", "  braid table set replies --partitioner any"})
     static final class Change extends ClientCommand {
         @Parameters(paramLabel = "TABLE", description = "Its name.")
         String name = "";
@@ -138,13 +144,20 @@ final class TableCommand {
         @Mixin
         RetentionOptions retention = new RetentionOptions();
 
+        @Option(names = "--keep", paramLabel = "changes|latest", description = KEEP)
+        @Nullable
+        String keep;
+
+        @Option(names = "--complete", description = "With --keep latest: every key has been written since the changes that retention has removed, so serve snapshots.")
+        boolean complete;
+
         @Option(names = "--force", description = "Do it though data is removed for good.")
         boolean force;
 
         @Override
         void run(BraidClient client) {
             TableChangeView.Asked asked = new TableChangeView.Asked(
-                    name, retention.choice(), partitioner == null ? null : Partitioner.parse(partitioner), force);
+                    name, retention.choice(), partitioner == null ? null : Partitioner.parse(partitioner), keep == null ? null : Keep.parse(keep), complete, force);
             TableChangeView change = client.await(TableChangeView.run(client, client.admin(), asked));
             String table = text(List.of(change.table()));
             output().print(

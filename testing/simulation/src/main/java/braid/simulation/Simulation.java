@@ -91,7 +91,8 @@ public final class Simulation {
                 : null;
         await("the cluster to form", cluster::isHealthy, cluster::toString);
 
-        Traffic traffic = new Traffic(cluster, tables, clients);
+        SnapshotReaders copies = random.nextBoolean() ? new SnapshotReaders(cluster, changes, clients) : null;
+Traffic traffic = new Traffic(cluster, tables, clients);
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));
         read(changes, IntStream.range(0, changes.streams()).boxed().toList()).open();
@@ -126,6 +127,9 @@ public final class Simulation {
         others.add(new KafkaReaders(cluster, topic, withTeams, clients, log));
         PinnedReaders pinned = new PinnedReaders(cluster, tables.get(2));
         others.add(pinned);
+if (copies != null) {
+others.add(copies);
+}
         if (shortLived != null) {
             others.add(shortLived);
             scatter(20, stormMicros, shortLived::writeSome);
@@ -174,6 +178,9 @@ public final class Simulation {
         if (shortLived != null) {
             shortLived.verify();
         }
+if (copies != null) {
+copies.verify();
+}
         cluster.verify();
         return new Result(
                 world.fingerprint(),

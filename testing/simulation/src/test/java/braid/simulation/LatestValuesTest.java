@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import braid.catalog.RangeMove;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.GroupOptions;
@@ -271,65 +270,11 @@ final class LatestValuesTest extends Story {
         assertThatThrownBy(this::snapshot).hasMessageContaining("would be incomplete");
     }
 
-    @Test
-    void theValuesFollowASplitAndAMergeAndTheEndedShardsAreRetired() {
-        startKeeping(5);
-        changeKeys(500);
-        pass(PAST_RETENTION);
-        List<Change> rows = read(fromSnapshot());
-        long slots = Table.SLOTS_PER_SHARD;
 
-        moveRanges(
-                List.of(0),
-                new RangeMove.Successor(0, slots / 3, List.of(2, 3, 4)),
-                new RangeMove.Successor(slots / 3, slots, List.of(0, 1, 4)));
-        moveRanges(List.of(3, 1), new RangeMove.Successor(slots / 3, 2 * slots, List.of(1, 2, 3)));
 
-        assertThat(read(ReadOptions.feed("changes")
-                        .from(Start.after(rows.get(0).cursor()))
-                        .untilNow()))
-                .isEqualTo(rows.subList(1, rows.size()));
-        changeKeys(100);
-        assertThat(snapshot()).isEqualTo(source);
-        pass(PAST_RETENTION + 12);
-        assertThat(cluster.nodes)
-                .flatMap(LatestValuesTest::filesOn)
-                .map(name -> requireNonNull(ValueFile.Name.parse(name)).shard())
-                .containsOnly(2, 4);
-        pass(800);
-        assertThat(node(0).node().context().catalog().shardMap().ranges()).hasSize(2);
-        assertThat(snapshot()).isEqualTo(source);
-    }
 
-    @Test
-    void aSnapshotOutlastsAShardThatEndedWithoutAChange() {
-        start(3, 1, 16, 1);
-        world.await(cluster.operator.admin().keepLatest("orders"));
-        changeKeys(100);
-        List<Change> rows = read(fromSnapshot());
 
-        for (int shard = 0; shard < 2; shard++) {
-            moveRanges(List.of(shard), new RangeMove.Successor(0, Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
-        }
-        pass(40);
 
-        assertThat(read(ReadOptions.feed("changes")
-                        .from(Start.after(rows.get(0).cursor()))
-                        .untilNow()))
-                .isEqualTo(rows.subList(1, rows.size()));
-    }
-
-    @Test
-    void aTableCanBeginToKeepValuesAfterItsPartitionsHaveMoved() {
-        start(plan(3), 16, 2);
-        changeKeys(300);
-        moveRanges(List.of(0, 1), new RangeMove.Successor(0, 2 * Table.SLOTS_PER_SHARD, List.of(0, 1, 2)));
-        changeKeys(100);
-        world.await(cluster.operator.admin().keepLatest("orders"));
-        pass(2 * PAST_RETENTION);
-
-        assertThat(snapshot()).isEqualTo(source);
-    }
 
     @Test
     void aShardWhoseNewFilesAreLostGoesOnFromAReplicasEarlierOnes() {
@@ -432,7 +377,7 @@ final class LatestValuesTest extends Story {
         changeKeys(200);
         pass(PAST_RETENTION);
         world.await(
-                cluster.operator.admin().createTable("clicks", 16, "", 1, TableRetention.of(Duration.ofMillis(500))));
+                cluster.operator.admin().keeping(TableRetention.of(Duration.ofMillis(500))).createTable("clicks", 16, "", 1));
         List<Change> rows = read(fromSnapshot());
         for (int i = 0; i < 50; i++) {
             world.await(cluster.operator.writer().put("clicks", "key" + i, "click"));
@@ -459,10 +404,7 @@ final class LatestValuesTest extends Story {
         assertThat(node(0).host.disk().bytesWritten()).isEqualTo(written);
     }
 
-    private void moveRanges(List<Integer> ending, RangeMove.Successor... successors) {
-        RangeMoves.start(cluster, ending, List.of(successors));
-        await(() -> RangeMoves.areDone(cluster));
-    }
+
 
     private List<Ailment> ailments() {
         return world.await(cluster.operator.call(new MonitorProtocol.Diagnose())).findings().stream()

@@ -19,6 +19,7 @@ record Probes(Recorder recorder, Path folder, long seed) {
     void run() throws InterruptedException {
         List<Thread> threads = List.of(
                 start("expiry", random -> probeExpiry()),
+start("snapshots", this::probeSnapshots),
                 start("secured", this::probeSecured),
                 start("uneven", this::probeUnevenHistory));
         for (Thread thread : threads) {
@@ -44,6 +45,12 @@ record Probes(Recorder recorder, Path folder, long seed) {
             new RetentionScenario(recorder, cluster).run();
             new HeadStart(recorder, cluster).run();
             new OldLayouts(recorder, cluster).run();
+        }
+    }
+
+    private void probeSnapshots(Random random) {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("snapshots"), THREE)) {
+            new SnapshotCopies(recorder, cluster, random).run();
         }
     }
 

@@ -187,7 +187,8 @@ public sealed interface Event {
             ACCESS,
             BAD_CURSOR,
             LIMITS,
-            RECORDS,
+RECORDS,
+SNAPSHOTS,
             UPGRADE
         }
     }

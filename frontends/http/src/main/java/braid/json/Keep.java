@@ -1,0 +1,40 @@
+package braid.json;
+
+import static braid.protocol.Arguments.require;
+
+import braid.client.Admin;
+import braid.model.Feed;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** What a table keeps, as users write it. */
+public enum Keep {
+    /** Only the changes within retention. */
+    CHANGES,
+    /** Also each key's latest value, however old. */
+    LATEST;
+
+    public static Keep parse(String word) {
+        require(
+                word.equals(CHANGES.word()) || word.equals(LATEST.word()),
+                "A table keeps 'changes' or 'latest', not '%s'.",
+                word);
+        return valueOf(word.toUpperCase(Locale.ROOT));
+    }
+
+    public String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Has a table that was just created keep this. */
+    public CompletableFuture<Feed> applyToNew(Admin admin, Feed own) {
+        return this == LATEST ? admin.keepLatest(own.name()).thenApply(done -> own) : CompletableFuture.completedFuture(own);
+    }
+
+    CompletableFuture<Void> applyTo(Admin admin, String table, boolean complete) {
+        if (this == CHANGES) {
+            return admin.discardLatest(table);
+        }
+        return complete ? admin.declareComplete(table) : admin.keepLatest(table);
+    }
+}
